@@ -31,7 +31,7 @@ use thistle_overlay::{Peer, Seat, Stage};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
 use thistle_protocol::Network;
-use thistle_store::{DiskStore, StoreError, damaged, origin};
+use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_ticket::Admission;
 
 use crate::files::{self, Version};
@@ -135,11 +135,7 @@ impl NodeDirectory {
     /// Makes all of a node in `path` but its key, and so shows that one can be made there.
     pub fn prepare(path: &Path, config: &Config) -> Result<(), DaemonError> {
         Self::make_vacant(path, config)?;
-        let store = path.join(STORE_FOLDER);
-        let disk = if files::exists(&store)? { &store } else { path };
-        if let Some(kind) = origin::unfit_file_system(disk).map_err(DaemonError::file(disk))? {
-            return Err(DaemonError::HidesBackups(disk.into(), kind));
-        }
+        crate::moves::check_disk(path)?;
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
     }
 

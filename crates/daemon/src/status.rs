@@ -46,9 +46,6 @@ pub struct Status {
     pub free_bytes: u64,
     /// Damaged stores that were set aside, and that the operator has not deleted.
     pub damaged_stores: Vec<PathBuf>,
-    /// On the store's file system, a backup could pass for it.
-    #[serde(default)]
-    pub disk_hides_backups: bool,
     /// What it shares with the other nodes of its machine.
     #[serde(default)]
     pub board: Option<BoardStatus>,
@@ -167,8 +164,6 @@ impl Reporter {
             free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
             board: Some(self.board.status()),
             damaged_stores: self.directory.damaged_stores(),
-            disk_hides_backups: thistle_store::origin::unfit_file_system(&store)
-                .is_ok_and(|it| it.is_some()),
         })
     }
 }

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_membership::{FEWEST_MEMBERS, Room};
+use thistle_membership::{FEWEST_MEMBERS, Reach, Room};
 use thistle_overlay::{Cell, MachineShare, Peer, Seat, has_machines_to_spread, stands_without};
 use thistle_protocol::{Message, Notice, Time};
 
@@ -151,10 +151,21 @@ impl Siblings {
 
     /// Looks for room once more while no sibling can, and claims it. Returns whether the node may ask to come in.
     pub fn take_place(&mut self, shared: &mut Shared) -> bool {
+        // Its claim would wait until the firewall opens, and then pass with all others that have waited.
+        if shared.membership.whereabouts().reach == Reach::Blocked {
+            return false;
+        }
         let own = shared.roster().get(&shared.key).filter(|own| !own.stage.is_live());
         let Some(own) = own.copied().filter(|_| shared.config.machine_secret.is_some()) else {
             return true;
         };
+        let (live, quorum) = (shared.roster().live(), shared.network.quorum());
+        if live.len() > quorum.size()
+            && shared.membership.is_relocating(shared.now)
+            && self.spread.is_some_and(|it| is_spread(shared, it, &own, live, false))
+        {
+            return false;
+        }
         let mut has_room = false;
         let is_noted = shared.config.board.clone().change(own.machine(), &mut |notes| {
             notes.post(shared.roster(), &own, false);

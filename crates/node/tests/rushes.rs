@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thistle_membership::wire;
 use thistle_node::{Config, Phase, Providers, Spread};
-use thistle_overlay::{Cell, Peer, cells};
+use thistle_overlay::{Cell, cells};
 use thistle_protocol::{Message, Notice};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
@@ -47,9 +47,9 @@ fn members(world: &World, nodes: &[Id]) -> Vec<Id> {
 /// The most of `nodes` in one group.
 fn crowd(world: &World, nodes: &[Id]) -> usize {
     let roster = world.roster();
-    let peers = Vec::<Peer>::from_iter(nodes.iter().map(|id| world.peer(*id)));
+    let keys = Vec::from_iter(nodes.iter().map(|id| world.peer(*id).key));
     let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
-    let is_one = |at: &&_| peers.contains(&roster.at(**at).unwrap().peer());
+    let is_one = |at: &&_| keys.contains(&roster.at(**at).unwrap().key);
     let groups = cells(&positions, roster.quorum().size(), Cell::ALL);
     groups.iter().map(|(_, it)| it.iter().filter(is_one).count()).max().unwrap()
 }
@@ -255,6 +255,27 @@ fn a_large_machine_stays_spread_while_its_seeds_retire_and_it_restarts() {
     large.iter().for_each(|node| world.restart(*node));
     assert!(watch(world, &large, 60) <= 2, "the restart brings in a crowd");
     lose(&mut scene, &large);
+}
+
+#[test]
+fn a_machine_whose_address_changes_brings_in_no_third() {
+    for seed in 0..3 {
+        let mut scene = Scene::of(Plan { seed, ..plan(2) });
+        let large = add(&mut scene, std::iter::repeat_n(LARGE, 20));
+        let world = &mut scene.world;
+        world.run_for(6 * SOON);
+        // The members come last.
+        let inside = members(world, &large);
+        let (last, first): (Vec<Id>, Vec<Id>) = large.iter().partition(|it| inside.contains(it));
+        large.iter().for_each(|node| world.crash(*node));
+        large.iter().for_each(|node| world.put_on(*node, LARGE + 1));
+        for nodes in [first, last] {
+            nodes.iter().for_each(|node| world.restart(*node));
+            assert!(watch(world, &large, 12) <= 2, "the movers rushed: seed {seed}");
+        }
+        assert_eq!(watch(world, &large, 90), 2, "seed {seed}");
+        world.settle();
+    }
 }
 
 #[test]

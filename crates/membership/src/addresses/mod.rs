@@ -3,4 +3,5 @@
 pub mod knocks;
 pub mod own;
 pub mod providers;
+pub mod relocation;
 pub mod sightings;

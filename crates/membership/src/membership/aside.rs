@@ -39,6 +39,11 @@ impl Membership {
         facts.filter(|it| !it.seat.stage.is_live() && !it.is_retired()).map(|it| it.seat)
     }
 
+    /// Whether members of this node's machine may be at another IP address, since that is changing.
+    pub fn is_relocating(&self, now: Time) -> bool {
+        self.relocation.is_under_way(&self.context, now)
+    }
+
     /// Whether `seat` is at this node's provider.
     pub fn shares_provider(&self, seat: &Seat) -> bool {
         self.provider().is_some_and(|own| self.hosting.providers().of(seat.machine()) == Some(own))

@@ -22,6 +22,7 @@ use thistle_store::{Store, StoreError, StoreExt};
 use self::agenda::Agenda;
 use crate::addresses::knocks::Askers;
 use crate::addresses::own::Locator;
+use crate::addresses::relocation::Relocation;
 use crate::addresses::sightings;
 use crate::addresses::sightings::Sightings;
 use crate::adopting::pending::Pending;
@@ -131,6 +132,7 @@ pub struct Membership {
     catches_up_until: Option<Time>,
     stagger: Stagger,
     hosting: Hosting,
+    relocation: Relocation,
     /// Something has happened that [`Self::settle`] must look at.
     is_unsettled: bool,
     /// Tickets that were found saved in a call that had no store.
@@ -239,6 +241,7 @@ impl Membership {
             catches_up_until: Some(now + CATCH_UP_AFTER * 2),
             stagger: Stagger::default(),
             hosting: Hosting::new(config.providers, config.own_provider),
+            relocation: Relocation::default(),
             is_unsettled: true,
             saved_tickets: Vec::new(),
             standing: Standing::Starting,

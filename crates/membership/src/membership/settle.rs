@@ -61,6 +61,7 @@ impl Membership {
             if near.is_some_and(|near| near.contains(fact.position())) {
                 self.quick_eviction.outdate();
                 before.inspect(|it| self.hosting.note_change(context.now, &it.seat, &fact.seat));
+                before.inspect(|it| self.relocation.note_change(context, &it.seat, &fact.seat));
             }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
             self.spread.batches.add(context.now, fact.position());

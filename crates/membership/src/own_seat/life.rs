@@ -84,6 +84,9 @@ pub struct Life {
     motive: Motive,
     /// It came back to fill a group, and waits a random time before it tries to leave again.
     is_filling_in: bool,
+    /// It wants to go, and asks that its claim end without coming through. Jurors of 0.7.0 refuse that,
+    /// so it asks for the claim itself at every other tick.
+    is_withdrawing: bool,
     petition: Option<Petition>,
     /// Since when a retired seat has heard no more than these few of its neighbours.
     stranded: Option<(Time, BTreeSet<PublicKey>)>,
@@ -112,6 +115,7 @@ impl Life {
             steps_out_of: None,
             motive: Motive::NotReady,
             is_filling_in: false,
+            is_withdrawing: false,
             petition: None,
             stranded: None,
         })
@@ -134,7 +138,7 @@ impl Life {
     }
 
     /// An incarnation that has been asked for may come through at any time. It is seen through
-    /// first, or the node could exit and then become a member.
+    /// or withdrawn first, or the node could exit and then become a member.
     fn is_leaving(&self) -> bool {
         self.record.retiring && self.record.claim.is_none()
     }
@@ -266,8 +270,10 @@ impl Life {
             }
             fact.seat.stage = self.record.claim?;
             self.is_filling_in = self.record.retiring && is_needed || self.is_filling_in;
-            if held.is_retired() && !is_needed {
-                // No jury lets it in now. Its left fact keeps it from coming through later.
+            if (held.is_retired() || self.is_withdrawing && !held.seat.stage.is_live())
+                && !is_needed
+            {
+                // No jury may let it in now. Its left fact keeps it from coming through later.
                 fact = fact.left();
             }
         } else if may_change_stage && self.steps_out_of == Some(held.seat.stage) && fact == held {
@@ -323,7 +329,10 @@ impl Life {
         self.stranded = self.has_departed(context).then_some(stranded);
         let is_over = self.is_filling_in && self.is_leaving() && context.random.random_ratio(1, 3);
         self.is_filling_in &= !is_over;
-        is_over
+        let was_withdrawing = self.is_withdrawing;
+        self.is_withdrawing =
+            self.record.retiring && self.record.claim.is_some() && !was_withdrawing;
+        is_over || self.is_withdrawing != was_withdrawing
     }
 
     /// Repeats an unanswered petition, and then returns its position.

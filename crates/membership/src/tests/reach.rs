@@ -1,6 +1,8 @@
 //! Addresses that change or are walled off, and copies of a running node.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use thistle_crypto::Hash;
 use thistle_overlay::{Peer, Prefix, Stage};
@@ -380,4 +382,65 @@ fn members_that_all_change_address_find_each_other_through_seeds_that_are_no_mem
             assert_eq!(fleet.seat(number).address, address(100 + number), "restarts: {restarts}");
         }
     }
+}
+
+/// Node 4 has been walled off and evicted, and asks to return.
+fn with_a_claim_behind_a_wall() -> Fleet {
+    let mut fleet = Fleet::found(12, 5);
+    fleet.nodes[4].is_walled = true;
+    fleet.run_until(seconds(300), |fleet| fleet.node(4).is_entering());
+    fleet.run_for(seconds(20));
+    assert_eq!(fleet.seat(4).stage, Stage::FOUNDER.left());
+    fleet
+}
+
+#[test]
+fn a_walled_node_that_has_asked_to_return_can_retire_or_leave() {
+    for keeps_seat in [false, true] {
+        let mut fleet = with_a_claim_behind_a_wall();
+        let mut disk = fleet.nodes[4].disk.clone();
+        fleet.act(4, |node, now| {
+            node.set_keeps_seat(keeps_seat, &mut disk);
+            node.retire(now);
+        });
+        fleet.run_until(seconds(20), |fleet| fleet.node(4).has_departed() && fleet.agrees());
+        fleet.nodes[4].is_walled = false;
+        fleet.run_for(seconds(60));
+        assert!(!fleet.seat(4).stage.is_live());
+        assert_eq!(fleet.node(4).is_retired(), !keeps_seat);
+    }
+}
+
+#[test]
+fn a_leaver_sees_its_claim_through_if_its_jury_knows_of_no_withdrawal() {
+    let mut fleet = with_a_claim_behind_a_wall();
+    let has_entered = Rc::new(Cell::new(false));
+    let is_in = has_entered.clone();
+    fleet.filter = Some(Box::new(move |_, _, message| match &message {
+        crate::message::Message::Petition { fact, .. } if fact.is_departure() && !is_in.get() => {
+            None
+        }
+        _ => Some(message),
+    }));
+    fleet.act(4, |node, now| node.retire(now));
+    fleet.run_for(seconds(7));
+    fleet.nodes[4].is_walled = false;
+    fleet.run_until(seconds(20), |fleet| fleet.seat(4).stage.is_live());
+    has_entered.set(true);
+    fleet.run_until(seconds(20), |fleet| fleet.node(4).is_retired());
+}
+
+#[test]
+fn a_liar_that_withdraws_again_and_again_is_slowed_down_as_one_that_returns() {
+    let mut fleet = with_a_claim_behind_a_wall();
+    fleet.kill(4);
+    for _ in 0..300 {
+        let mut fact = fleet.fact(4);
+        fact.seat.stage = fact.seat.stage.next(1).unwrap().left();
+        let petition = crate::message::Message::Petition { fact, admission: None };
+        fleet.jury(4).into_iter().for_each(|juror| fleet.forge(4, juror, &petition));
+        fleet.run_for(seconds(1));
+    }
+    let count = fleet.seat(4).stage.incarnations();
+    assert!((3..12).contains(&count), "{count} incarnations");
 }

@@ -42,9 +42,11 @@ struct Case {
 
 #[derive(Default)]
 struct Strikes {
-    /// Returns and moves.
+    /// Returns, withdrawals of returns, and moves.
     count: u32,
     latest: Time,
+    /// The latest was a withdrawal.
+    has_withdrawn: bool,
     /// Departures that the node did not ask for.
     evictions: u32,
     /// The last one that it did ask for.
@@ -144,6 +146,18 @@ impl Petitions {
         if fact.is_retired() && !held.is_retired() {
             return !before.is_live() && after == before;
         }
+        // A leaver ends the incarnation that it has asked for, since it may never get it. That changes a
+        // view, so only one in a row is free.
+        if is_next
+            && !fact.is_retired()
+            && !before.is_live()
+            && after != before
+            && fact.is_departure()
+        {
+            let is_repeat = self.strikes.get(&fact.seat.key).is_some_and(|it| it.has_withdrawn);
+            let is_free = !is_repeat && fact.seat.address == held.seat.address;
+            return is_free || !self.backs_off(context.now, &fact.seat.key);
+        }
         // A retired seat comes back only to fill a group. If it is not needed after all, it ends
         // the incarnation that it asked for.
         let is_wanted = after.is_live() == context.book.is_short();
@@ -217,7 +231,12 @@ impl Petitions {
     pub fn adopted(&mut self, context: &Context, before: Option<Fact>, fact: &Fact) {
         self.cases.retain(|case| context.book.lacks(&case.fact));
         let is_live = fact.seat.stage.is_live();
-        let is_strike = is_live || before.is_some_and(|it| it.move_count() < fact.move_count());
+        let has_withdrawn = !is_live
+            && before
+                .is_some_and(|it| !it.seat.stage.is_live() && it.seat.stage != fact.seat.stage);
+        let is_strike = is_live
+            || has_withdrawn
+            || before.is_some_and(|it| it.move_count() < fact.move_count());
         let has_left = !is_live && before.is_some_and(|it| it.seat.stage.is_live());
         let is_jurys = |seat: &thistle_overlay::Seat| seat.key == context.key;
         if (is_strike || has_left) && context.book.neighbours(fact.position()).iter().any(is_jurys)
@@ -225,6 +244,7 @@ impl Petitions {
             let strikes = self.strikes_of(context, fact.seat.key);
             if is_strike {
                 (strikes.count, strikes.latest) = (strikes.count.saturating_add(1), context.now);
+                strikes.has_withdrawn = has_withdrawn;
             }
             if has_left && strikes.asked_out != Some(fact.seat.stage) {
                 strikes.evictions = strikes.evictions.saturating_add(1);

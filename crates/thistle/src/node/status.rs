@@ -145,13 +145,6 @@ pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     if status.free_bytes < LOW_DISK_BYTES {
         advice.push("Free some disk space: the node stops when it cannot write.".into());
     }
-    if status.disk_hides_backups {
-        advice.push(
-            "Move the store to a file system such as ext4 or XFS: on this one a backup could pass \
-             for it. See `thistle node moving --help`."
-                .into(),
-        );
-    }
     for path in &status.damaged_stores {
         advice.push(format!(
             "A store was damaged. Check the disk, and delete {} once no cell is unsealed.",

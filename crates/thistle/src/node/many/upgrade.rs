@@ -150,14 +150,33 @@ fn restart(
             return Ok(Outcome::Current);
         }
     }
-    if is_needed(&path) {
+    let look = || Some(control::probe(&path).and_then(|()| control::status(&path)).ok()?.node);
+    if !await_calm(look, patience) || is_needed(&path) {
         return Ok(Outcome::Needed);
     }
     notice!("restarting node {name}");
-    let was_at_rest = control::status(&path).is_ok_and(|it| it.node.is_at_rest());
+    let was_at_work = control::status(&path).is_ok_and(|it| is_at_work(&it.node));
     replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
-    await_start(folder, name, Some(launch.number), patience, |it| it.is_at_rest() || !was_at_rest)?;
+    await_start(folder, name, Some(launch.number), patience, |it| it.is_at_rest() || !was_at_work)?;
     Ok(Outcome::Restarted)
+}
+
+/// Whether the node is at rest, or soon will be.
+fn is_at_work(node: &Status) -> bool {
+    node.is_at_rest() || node.phase == Phase::Member && node.stalled.is_empty()
+}
+
+/// Waits while the node's cells change hands, as they may for the one before it. Only then does it
+/// show whether they can spare it. Returns `false` if they still do.
+fn await_calm(mut look: impl FnMut() -> Option<Status>, patience: Duration) -> bool {
+    let start = Instant::now();
+    while look().is_some_and(|it| is_at_work(&it) && it.phase == Phase::Member && it.unsealed > 0) {
+        if start.elapsed() >= patience {
+            return false;
+        }
+        std::thread::sleep(POLL);
+    }
+    true
 }
 
 fn is_missing(node: &Path) -> bool {
@@ -210,4 +229,38 @@ fn await_start(
         std::thread::sleep(POLL);
     }
     bail!("it took longer than --timeout; `thistle nodes list` says what it waits for")
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_node::{Counters, Reach};
+
+    use super::*;
+
+    fn status(phase: Phase, unsealed: usize, is_stalled: bool) -> Status {
+        let stalled = Vec::from_iter(is_stalled.then(|| json!({"cell": "0", "silent": []})));
+        serde_json::from_value(json!({
+            "phase": phase, "unsealed": unsealed, "stalled": stalled, "members": 9, "sealed": 0,
+            "unreleased": 0, "cells": [], "repair_backlog": 0, "writes_in_flight": 0,
+            "whereabouts": {"address": "127.0.0.1:1", "reach": Reach::Reached},
+            "counters": Counters::default(),
+        }))
+        .unwrap()
+    }
+
+    #[test]
+    fn a_member_whose_cells_change_hands_is_waited_for_before_and_after_its_restart() {
+        let sealing = status(Phase::Member, 2, false);
+        assert!(is_at_work(&sealing));
+        assert!(!await_calm(|| Some(sealing.clone()), Duration::ZERO));
+        let mut looks = [sealing.clone(), sealing, status(Phase::Member, 0, false)].into_iter();
+        assert!(await_calm(|| looks.next(), Duration::MAX) && looks.next().is_none());
+    }
+
+    #[test]
+    fn one_that_is_stalled_or_out_is_not() {
+        for idle in [status(Phase::Member, 2, true), status(Phase::Joining, 2, false)] {
+            assert!(!is_at_work(&idle) && await_calm(|| Some(idle.clone()), Duration::ZERO));
+        }
+    }
 }
