@@ -49,6 +49,7 @@ The designer's four scenes ran in 83 virtual worlds: large machines that join, l
 On 0.7.0 the designer saw that in 97 of 110. On real processes at round trips of 80 ms, a machine of 24 beside 10 kept to 2 through joins, crashes, a pause and two reboots.
 
 - Another machine's departure still draws in a third for a few seconds. An outsider that has not heard of that departure can be the third.
+- A node that is lost for good while it asks keeps its place empty, until its operator runs `node spread --forget`. The simulator has no such operator, and calls the waiting sibling `stuck`: in 1 of 500 storms with shared machines.
 - A fleet of 7 members takes anyone, since it needs 8 to evict.
 - A power cut loses the claims of that moment. Each is written again when its node starts, and a sibling that starts sooner can take the place too.
 - A provider's nodes share no board, and can still race.
