@@ -8,4 +8,7 @@
 
 **Fix.** It first waits until a member has sealed, unless that knows of a stall, and passes over one that does not within `--timeout`. It waits for the return of every member that had no stall.
 
-**Test.** `a_member_whose_cells_change_hands_is_waited_for_before_and_after_its_restart` tests the two decisions. No test in the repository plays the race.
+The node before it had also stood aside for no reason. It had stepped out to copy, and took that for having been aside before its restart, which has a wider bound. Only a node that is out when it starts now does.
+A restarted node can still come to stand aside rightly, and then stays on its copy. The tester's script takes that for a failure, although the node is in no group.
+
+**Test.** `a_member_whose_cells_change_hands_is_waited_for_before_and_after_its_restart` tests the two decisions, and `a_member_of_such_a_machine_that_starts_on_a_copy_comes_back` the third. No test in the repository plays the race.

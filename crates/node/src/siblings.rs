@@ -104,6 +104,9 @@ impl Siblings {
         if std::mem::replace(&mut self.is_current, true) {
             return;
         }
+        // A restart forgets why the node was out. One whose seat is live then was not aside.
+        let is_out = shared.roster().get(&shared.key).is_some_and(|own| !own.stage.is_live());
+        self.is_aside_for_machine |= self.first_review.is_none() && shared.has_run_before && is_out;
         let since = *self.first_review.get_or_insert(shared.now);
         let is_starting = shared.now - since < shared.config.membership.grace / START_DIVISOR;
         let was_aside = !std::mem::take(&mut self.preferred).is_empty();
@@ -121,13 +124,11 @@ impl Siblings {
             return;
         };
         let groups = own.groups_around(roster.live(), quorum);
-        // A restart forgets why the node was out.
         let was_for_provider = room_before.map_or(!is_live, |room| room == Room::GivesWay);
         let (room, mut preferred) =
             shared.membership.judge_provider(shared.now, (&own, was_for_provider), &groups);
         self.room = Some(room);
-        let was_for_machine = std::mem::take(&mut self.is_aside_for_machine)
-            || shared.has_run_before && room_before.is_none() && !is_live;
+        let was_for_machine = std::mem::take(&mut self.is_aside_for_machine);
         if let Some(notes) = notes {
             let own = (&own, was_for_machine);
             let siblings = match is_live {

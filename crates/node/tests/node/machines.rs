@@ -174,6 +174,21 @@ fn too_few_machines_keep_all_their_members_and_say_so() {
 }
 
 #[test]
+fn a_member_of_such_a_machine_that_starts_on_a_copy_comes_back() {
+    let mut world = Scene::of(Plan { nodes: 15, machines: 3, ..Plan::default() }).world;
+    let node = world.nodes()[0];
+    // It steps out first, since it gets no records.
+    let loss = world.filter(move |it| match it.message {
+        Message::Replication(_) if it.to == node => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restore(node, world.snapshot(node));
+    assert!(world.run_until(6 * SOON, |world| world.roster().live().len() == 14));
+    world.lift(loss);
+    assert!(world.run_until(6 * SOON, |world| status(world, node).is_serving()), "it stays aside");
+}
+
+#[test]
 fn a_node_that_stands_aside_comes_back_when_the_fleet_runs_short() {
     let mut world = Scene::of(crowded()).world;
     let others = Vec::from_iter(world.nodes().into_iter().filter(|it| !trio(&world).contains(it)));

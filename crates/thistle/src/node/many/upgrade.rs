@@ -157,7 +157,9 @@ fn restart(
     notice!("restarting node {name}");
     let was_at_work = control::status(&path).is_ok_and(|it| is_at_work(&it.node));
     replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
-    await_start(folder, name, Some(launch.number), patience, |it| it.is_at_rest() || !was_at_work)?;
+    // One that stands aside may still be in a group, until its neighbours have heard.
+    let is_back = |it: &Status| it.is_at_rest() && (it.unsealed == 0 || !it.stalled.is_empty());
+    await_start(folder, name, Some(launch.number), patience, |it| is_back(it) || !was_at_work)?;
     Ok(Outcome::Restarted)
 }
 
