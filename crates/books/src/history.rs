@@ -10,7 +10,7 @@ pub struct Entry {
     /// Counts from 1 without gaps. A wallet restored from its seed numbers its entries anew.
     pub sequence: u64,
     /// When it happened, by the clock of the copy that recorded it. A payment that came while that copy was away
-    /// has its payer's date, if that lies in this time.
+    /// has its payer's date, if that lies in this time. Nothing is dated in a day that was closed before the log had it.
     pub unix_ms: u64,
     /// What happened.
     pub kind: Kind,

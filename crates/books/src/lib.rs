@@ -57,7 +57,7 @@ pub use conditions::Conditions;
 pub use errands::{Errands, MAX_ERRANDS, SignedErrands, Uncleared};
 pub use error::{InvalidPayment, SendError, SubmitError, WalletError};
 pub use event::Event;
-pub use fold::{IdState, Stage, Tree, old, payout};
+pub use fold::{DAY_MS, IdState, Stage, Tree, old, payout};
 pub use history::{Cause, Direction, Entry, Kind, Posting};
 pub use keyring::{DeskKey, Keyring, Power, Seed, address_of};
 pub use order::{Life, Refusal, Remark, Stop, cancel_of, is_derived, is_lookalike};

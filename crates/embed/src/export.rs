@@ -1,10 +1,10 @@
 //! The history as text, a part at a time.
 
 use anyhow::anyhow;
-use thistle_sheets::history::{Form, Query, Reader};
+use thistle_sheets::history::{Form, Query, Reader, complete, explain};
 
 use crate::reply::block_on;
-use crate::{Error, Handle, Reply};
+use crate::{Error, Handle, Incomplete, Reply};
 
 /// The text of `thistle wallet history`, in parts. Async code calls [`read`](Self::read), and on
 /// a plain thread it is an iterator that blocks.
@@ -14,8 +14,8 @@ pub struct Export {
     /// It goes to the wallet's thread for each read, and does not come back from one that fails.
     reader: Option<Reader>,
     has_ended: bool,
-    is_complete: bool,
-    cursor: u64,
+    lack: Option<Incomplete>,
+    cursor: Option<u64>,
 }
 
 impl Handle {
@@ -25,40 +25,48 @@ impl Handle {
         self.statement(Query { after, ..Query::default() }, Form::Csv)
     }
 
-    /// The same for a period, a search, an address or a payout, and in any form.
+    /// The same for a period, a search, an address or a payout, and in any form. A last day is
+    /// [closed](crate::Wallet::close_period), if it can be.
     pub fn statement(&self, query: Query, form: Form) -> Reply<Export> {
         if let Some(fault) = query.fault() {
             return Reply::new(async { Err(anyhow!(fault).into()) });
         }
         let (handle, patience) = (self.clone(), self.brief_patience());
         let started = self.call(async move |wallet, _| {
-            // A closing balance has no room for the date of a pass.
-            let is_complete = match query.is_dated() {
-                true => wallet.checked_balance(patience).await.complete,
-                false => wallet.recent_balance(patience).await.complete,
-            };
-            let reader = Reader::new(&wallet, query, form, is_complete)
-                .await?
-                .ok_or(Error::ForeignCursor)?;
+            let lack = complete(&wallet, &query, patience).await?;
+            let reader =
+                Reader::new(&wallet, query, form, lack).await?.ok_or(Error::ForeignCursor)?;
             wallet.durable().await?;
-            Ok((reader.cursor(), reader.is_complete(), Some(reader)))
+            Ok((reader.cursor(), lack, Some(reader)))
         });
         Reply::new(async move {
-            let (cursor, is_complete, reader) = started.await?;
-            Ok(Export { handle, reader, has_ended: false, is_complete, cursor })
+            let (cursor, lack, reader) = started.await?;
+            Ok(Export { handle, reader, has_ended: false, lack, cursor })
         })
     }
 }
 
 impl Export {
     /// Whether the network has confirmed that the wallet was up to date. If not, payments may be missing.
+    /// With a last day, it says that these days' payments and balances will never change, at any copy.
     pub fn is_complete(&self) -> bool {
-        self.is_complete
+        self.lack.is_none()
     }
 
-    /// What to pass as `after` for the payments that follow these, at any copy.
+    /// Why it is not complete, and a sentence that says what to do.
+    pub fn why_incomplete(&self) -> Option<(Incomplete, &'static str)> {
+        self.lack.map(|it| (it, explain(it)))
+    }
+
+    /// What to pass as `after` for the payments that follow these, at any copy. Unless the export
+    /// [has one](Self::has_cursor), it is a number that every export refuses.
     pub fn cursor(&self) -> u64 {
-        self.cursor
+        self.cursor.unwrap_or(u64::MAX)
+    }
+
+    /// False with a last day, since no place in the history parts the payments by their dates.
+    pub fn has_cursor(&self) -> bool {
+        self.cursor.is_some()
     }
 
     /// The length of the text that is still to come. Finding it takes as long as reading that.

@@ -102,9 +102,9 @@ pub use thistle_wallet::payout::{
     Failure as PayoutFailure, Objection, PlanningError, Status as RowStatus,
 };
 pub use thistle_wallet::{
-    Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Outcome, Payee, Payment,
-    PaymentProof, PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, Risk,
-    SendError, SubmitError, SyncReport, UnpaidPayout, Untold, Waiting, Wallet, WalletError,
+    Asking, Balance, Counted, Entry, Incomplete, Kind, OpenOrder, OrderState, Outcome, Payee,
+    Payment, PaymentProof, PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport,
+    Risk, SendError, SubmitError, SyncReport, UnpaidPayout, Untold, Waiting, Wallet, WalletError,
 };
 pub use treasury::{Ended, Payouts};
 

@@ -26,6 +26,9 @@ const NEW_SEED_MARK: &[u8] = &[1];
 /// Since release 0.7.0 these bytes of a seed are a hash of those before them, which leaves 176 random bits.
 /// One earlier seed in 65,536 matches, and then a restored folder upgrades the wallet without asking.
 const RELEASE_MARK: Range<usize> = 22..24;
+/// Since release 0.8.0 a seed is drawn until its scan secret begins so, which leaves 160. Unlike bytes of the seed, a
+/// desk can see that. One earlier seed in 65,536 matches, and then a statement upgrades the wallet without asking.
+const SCAN_MARK: [u8; 2] = [0x08, 0x00];
 
 /// What a key file holds.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
@@ -45,9 +48,13 @@ pub enum Secret {
 /// # Panics
 /// If the operating system has none to give.
 pub fn new_seed() -> Seed {
-    Seed::generate(with_release_mark(
-        vault::random().expect("the operating system gives randomness"),
-    ))
+    let random: Zeroizing<[u8; 32]> =
+        Zeroizing::new(vault::random().expect("the operating system gives randomness"));
+    let draw = |number: u64| hash("thistle/seed-draw", &(*random, number)).0;
+    let mut seeds = (0..=u64::MAX).map(|number| Seed::generate(with_release_mark(draw(number))));
+    seeds
+        .find(|it| WalletKeys::scan_secret(&it.0).0.starts_with(&SCAN_MARK))
+        .expect("one in 65,536 does")
 }
 
 fn with_release_mark(mut seed: [u8; 32]) -> [u8; 32] {
@@ -171,12 +178,18 @@ impl Secret {
         matches!(self, Secret::Seed(seed) if self.is_new() && with_release_mark(*seed) == *seed)
     }
 
+    /// Whether release 0.8.0 or a later one has made the wallet's seed.
+    fn has_scan_mark(&self) -> Result<bool> {
+        Ok(self.is_new() && self.view()?.export().0.0.starts_with(&SCAN_MARK))
+    }
+
     /// Opens this secret's wallet on `store`. See [`Config::restoring`].
     pub fn open(&self, client: Client, store: Box<dyn Store>, restoring: bool) -> Result<Wallet> {
         let config = Config {
             clock: Clock::Wall(unix_ms),
             restoring,
             may_have_older_copies: !self.has_release_mark(),
+            may_have_copies_of_0_7: !self.has_scan_mark()?,
             ..Config::default()
         };
         Ok(match self {
@@ -289,6 +302,17 @@ mod tests {
             seeds.map(|it| Secret::Seed(it.0).has_release_mark()),
             [true, true, false, false]
         );
+    }
+
+    #[test]
+    fn a_seed_and_its_desk_key_say_whether_a_release_after_0_7_0_has_made_them() {
+        let of_0_7 = Seed::generate(with_release_mark([0; 32]));
+        for (seed, is_marked) in [(new_seed(), true), (of_0_7, false)] {
+            let desk = Secret::Desk(Box::new(DeskKey::new(&seed, NetworkId(Hash([1; 32])))));
+            for secret in [Secret::Seed(seed.0), desk] {
+                assert_eq!(secret.has_scan_mark().unwrap(), is_marked);
+            }
+        }
     }
 
     #[test]

@@ -91,7 +91,7 @@ impl Handle {
         })
     }
 
-    /// Lets a wallet that is from before release 0.7.0 make payouts. **Upgrade the program of every
+    /// Lets a wallet of an earlier release make payouts and complete statements. **Upgrade the program of every
     /// copy first:** earlier releases stop working with the wallet, for good.
     pub fn upgrade(&self) -> Reply<()> {
         let patience = self.patience;

@@ -86,8 +86,13 @@ impl WalletKeys {
     /// Derives the keys from a secret of any length, such as a BIP-39 seed.
     pub fn from_seed(seed: &[u8]) -> WalletKeys {
         let spend = SecretKey::from_seed(&hash("thistle/spend-key", seed).0);
-        let view = ViewKeys::with(hash("thistle/scan-key", seed), spend.public());
+        let view = ViewKeys::with(Self::scan_secret(seed), spend.public());
         WalletKeys { view, spend, desk: DeskSecret(hash("thistle/salt-seed", seed)) }
+    }
+
+    /// What the [view keys](Self::view) of this seed scan with. It takes no work on the curve.
+    pub fn scan_secret(seed: &[u8]) -> Hash {
+        hash("thistle/scan-key", seed)
     }
 
     /// The part that cannot spend.

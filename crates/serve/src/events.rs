@@ -124,11 +124,10 @@ pub(crate) async fn export(
         HistoryForm::Csv => "text/csv; charset=utf-8",
         HistoryForm::Json => "application/json",
     };
-    let headers = [
-        ("content-type", kind.to_owned()),
-        ("thistle-complete", export.is_complete().to_string()),
-        ("thistle-next", export.cursor().to_string()),
-    ];
+    let headers =
+        [("content-type", kind.to_owned()), ("thistle-complete", export.is_complete().to_string())];
+    let next = export.has_cursor().then(|| [("thistle-next", export.cursor().to_string())]);
+    let why = export.why_incomplete().map(|(_, sentence)| [("thistle-why", sentence)]);
     // Without chunks, a broken connection looks like the end.
     let length = match version {
         Version::HTTP_10 => Some(export.bytes_left().await?),
@@ -142,5 +141,6 @@ pub(crate) async fn export(
         Some(bytes) => Body::from_stream(exactly(bytes, parts)),
         None => Body::from_stream(parts),
     };
-    Ok((headers, length.map(|bytes| [("content-length", bytes.to_string())]), body).into_response())
+    let length = length.map(|bytes| [("content-length", bytes.to_string())]);
+    Ok((headers, next, why, length, body).into_response())
 }

@@ -7,14 +7,15 @@ use anyhow::{Result, bail};
 use thistle_embed::local::Directory;
 use thistle_money::WalletAddress;
 use thistle_program::output::{Format, notice, parts};
-use thistle_sheets::history::{Day, Form, Query, Reader};
+use thistle_sheets::history::{Day, Form, Query, Reader, complete, explain};
 
 use crate::Session;
 use crate::asking::{Server, Source};
 use crate::report::STALLED_RECORDS;
 
 const RESTORING: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
-const NOT_UP_TO_DATE: &str = "NOT UP TO DATE: payments may be missing, and the balances wrong.";
+/// For a server of an earlier release, which gives no reason.
+const MAY_LACK: &str = "Payments may be missing, and the balances wrong.";
 /// As long as `balance` waits.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -29,7 +30,7 @@ pub struct Args {
     /// The first day, in UTC, as in 2027-03-01. A date adds the opening and closing balance
     #[arg(long, value_name = "DATE")]
     from: Option<Day>,
-    /// The last day, which counts too
+    /// The last day, which counts too. Once it has ended, this closes it: no later payment is dated in it
     #[arg(long, value_name = "DATE")]
     to: Option<Day>,
     /// Only payments with these words in their memo or id, or with this amount, key or address
@@ -67,21 +68,23 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
 fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String> {
     let wallet = session.wallet.clone();
     let is_dated = query.is_dated();
-    let is_complete = is_dated && session.block_on(wallet.checked_balance(PATIENCE))?.complete;
+    let lack =
+        if is_dated { session.block_on(complete(&wallet, &query, PATIENCE))?? } else { None };
+    let is_complete = is_dated && lack.is_none();
     // Only entries that are on disk can be read, and the check may have made some.
     if wallet.last_sequence() < wallet.entries_made() {
         wallet.flush()?;
     }
     // The session's executor would also start the wallet's work on the network.
-    let reader = futures_executor::block_on(Reader::new(&wallet, query, form, is_complete))?;
+    let reader = futures_executor::block_on(Reader::new(&wallet, query, form, lack))?;
     let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
-    let is_partial = wallet.balance().has_stalled_records;
+    let is_partial = !is_complete && wallet.balance().has_stalled_records;
     if wallet.is_restoring() {
         notice!("{RESTORING}");
+    } else if let Some(lack) = lack {
+        notice!("INCOMPLETE: {}", explain(lack));
     } else if is_partial {
         notice!("INCOMPLETE: {STALLED_RECORDS}.");
-    } else if is_dated && !reader.is_complete() {
-        notice!("{NOT_UP_TO_DATE} Run `sync`.");
     }
     for order in wallet.orders()?.iter().filter(|order| order.is_sent) {
         notice!(
@@ -97,7 +100,7 @@ fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String
         writeln!(out, "No payments. `sync` collects any that are waiting.")?;
     }
     out.flush()?;
-    Ok(reader.cursor().to_string())
+    Ok(reader.cursor().map(|it| it.to_string()).unwrap_or_default())
 }
 
 fn from_server(server: &Server, query: &Query, form: Form) -> Result<String> {
@@ -109,7 +112,8 @@ fn from_server(server: &Server, query: &Query, form: Form) -> Result<String> {
     let (head, mut body) = server.get(path, query)?.into_parts();
     let header = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
     if header("thistle-complete") != "true" {
-        notice!("{NOT_UP_TO_DATE}");
+        let why = Some(header("thistle-why")).filter(|it| !it.is_empty());
+        notice!("INCOMPLETE: {}", why.unwrap_or(MAY_LACK));
     }
     io::copy(&mut body, &mut parts(form == Form::Csv))?;
     Ok(header("thistle-next").to_owned())

@@ -35,14 +35,15 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let mut session = Session::open_in(args.patience.bound(directory))?;
     session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
-    if !args.yes && !wallet.may_upgrade()? {
+    let stops_no_copy = wallet.may_upgrade()? && wallet.may_close();
+    if !args.yes && !stops_no_copy {
         confirm(WARNING)?;
     }
     session.block_on(client.timeout(args.patience.for_payment(), wallet.upgrade()))?.context(
         "too few nodes answered in time, so the wallet may or may not be upgraded; run the same \
          command again",
     )??;
-    let text = "The wallet is upgraded, and every copy can make payouts. Earlier releases no longer \
-        work with it.";
+    let text = "The wallet is upgraded, and every copy can make payouts and close a month. \
+        Earlier releases no longer work with it.";
     format.print(&json!({ "upgraded": true }), text)
 }

@@ -56,4 +56,4 @@ pub use thistle_money::{Counted, PaymentUri, UriError};
 pub use transfers::{PaymentProof, ProofError, Waiting};
 pub use trips::Submitted;
 pub use wallet::{MAX_ATTACHMENT_BYTES, Place, Wallet};
-pub use watching::SyncReport;
+pub use watching::{Incomplete, SyncReport};

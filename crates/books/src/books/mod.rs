@@ -61,6 +61,8 @@ use crate::keyring::{Keyring, Power};
 use crate::plan::Built;
 
 const FORMAT: u32 = 5;
+/// That of a store whose fold has had a `Closed`, beyond which release 0.7.0 would give other dates.
+const FORMAT_WITH_FLOOR: u32 = 6;
 /// That of 0.5.0. Later ones only add tables and kinds of rows.
 const FIRST_WITH_LOG: u32 = 3;
 
@@ -110,6 +112,7 @@ pub struct Books {
     pub(crate) is_fenced: bool,
     /// And the move.
     pub(crate) is_moved: bool,
+    pub(crate) floor_ms: Option<u64>,
     /// The names that have changed since this run last previewed the cancels, if it has.
     pub(crate) unpreviewed_names: Option<BTreeSet<String>>,
     /// The transactions of the trips that this run is submitting, which take long to build.
@@ -138,7 +141,7 @@ impl Books {
                 store.sync()?;
                 totals
             }
-            Some(FIRST_WITH_LOG..=FORMAT) => {
+            Some(FIRST_WITH_LOG..=FORMAT_WITH_FLOOR) => {
                 store.load(HEAD, b"totals")?.ok_or_else(|| missing("totals"))?
             }
             Some(1..FIRST_WITH_LOG) => Totals::of_old_store(&*store)?,
@@ -166,6 +169,7 @@ impl Books {
             network: keys.network,
             is_fenced: false,
             is_moved: false,
+            floor_ms: None,
             submitted: BTreeMap::new(),
             frost: frost::Frost::default(),
             doubted_coins: 0,
@@ -178,7 +182,7 @@ impl Books {
             if format < FIRST_WITH_LOG {
                 books.upgrade(format, keys)?;
             }
-            books.store.save(HEAD, b"format", &FORMAT);
+            books.save_format();
             books.store.save(HEAD, b"totals", &books.totals);
             books.sync()?;
         }
@@ -210,6 +214,10 @@ impl Books {
 
     pub fn import(&self) -> &Import {
         &self.import
+    }
+
+    pub(crate) fn save_format(&mut self) {
+        self.store.save(HEAD, b"format", &self.floor_ms.map_or(FORMAT, |_| FORMAT_WITH_FLOOR));
     }
 
     fn save_totals(&mut self) {

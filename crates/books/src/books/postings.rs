@@ -129,6 +129,7 @@ impl Books {
     /// Records a transaction that is final. It `is_old` if an earlier release made it.
     pub(crate) fn record_sent(&mut self, built: &Built, is_old: bool) -> Result<(), StoreError> {
         let (transaction, plan) = (built.id(), &built.plan);
+        let unix_ms = self.date_of_transfer(built)?;
         self.set_fate(&transaction, Fate::Paid);
         for input in &plan.inputs {
             self.retire_coin(&input.key)?;
@@ -142,7 +143,7 @@ impl Books {
                 Destination::Key(_) => None,
             };
             let cause = Cause::Sent { transaction, to, id: order.id.clone() };
-            self.post(Posting { unix_ms: plan.unix_ms, output, memo: line.memo.clone(), cause })?;
+            self.post(Posting { unix_ms, output, memo: line.memo.clone(), cause })?;
         }
         Ok(())
     }
@@ -151,7 +152,7 @@ impl Books {
     pub(crate) fn record_burnt(&mut self, built: &Built) -> Result<(), StoreError> {
         self.set_fate(&built.id(), Fate::Burnt);
         // Every copy has this date.
-        let unix_ms = built.plan.unix_ms;
+        let unix_ms = self.date_of_transfer(built)?;
         built.plan.inputs.iter().try_for_each(|input| self.record_lost(*input, unix_ms))
     }
 

@@ -15,6 +15,7 @@ const NEEDS_NO_ASKING: &[u8] = b"made-after-0.6";
 impl Books {
     pub(crate) fn load_fence(&mut self) -> Result<(), StoreError> {
         self.is_fenced = self.store.get(HEAD, FENCED)?.is_some();
+        self.load_floor()?;
         self.load_move()
     }
 

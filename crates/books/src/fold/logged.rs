@@ -125,7 +125,7 @@ impl Books {
         }
         self.store.save(INCOMES, &key.0.0, &());
         let Some(sequence) = self.sequence_of(Direction::In, key)? else { return Ok(()) };
-        let posting = self.posting(sequence)?;
+        let (posting, unix_ms) = (self.posting(sequence)?, self.lift(unix_ms));
         if posting.memo.starts_with(INVOICE_PREFIX) {
             self.add_to_trade(&Row::Sale(sequence));
         }

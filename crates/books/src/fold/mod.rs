@@ -1,12 +1,15 @@
 //! What each record does to the books.
 //!
 //! Whether a record counts may depend only on the logged tables, which are the same at every copy that has folded as far.
-//! The rest of the books may be ahead of the log. `logged` has the rules for coins and ids, `payout` those for rows, and
-//! `moved` those for desks.
+//! The rest of the books may be ahead of the log. `logged` has the rules for coins and ids, `payout` those for rows,
+//! `moved` those for desks, and `closed` those for dates.
 //!
 //! No code outside this module can name a logged table, or call what writes one. Beside [`Books::fold`], the ways in
 //! are an upgrade of the store, the previews, what `rescue` enters, and a join's ticket that explains a lost plan.
 
+mod closed;
+#[cfg(test)]
+mod closed_tests;
 mod fence;
 #[cfg(test)]
 mod formats;
@@ -23,6 +26,7 @@ use std::rc::Rc;
 
 use thistle_money::TxId;
 
+pub use closed::DAY_MS;
 pub(crate) use logged::CURSOR;
 pub use logged::IdState;
 pub use moved::Tree;
@@ -75,7 +79,7 @@ impl Books {
             Record::Lost { coin, .. } if self.is_coin_used(&coin.key)? => {}
             Record::Lost { coin, unix_ms } => {
                 self.log_use(&coin.key);
-                self.record_lost(coin, unix_ms)?;
+                self.record_lost(coin, self.lift(unix_ms))?;
             }
             Record::Payout(record) => self.fold_payout(record)?,
             Record::Old(record) => self.fold_old(record, now_unix_ms)?,
@@ -83,6 +87,7 @@ impl Books {
             Record::Moved(_) => self.fold_move(),
             Record::Approved { .. } => return Err(WalletError::NewerFormat),
             Record::Signed(signed) => self.fold_signed(signed)?,
+            Record::Closed { days } => self.fold_closed(days),
         }
         Ok(())
     }
@@ -109,6 +114,7 @@ impl Books {
     /// Takes in a transaction that counts.
     fn commit(&mut self, built: Rc<Built>, author: Author) -> Result<(), WalletError> {
         self.log_intent(&built);
+        self.log_date(&built)?;
         self.note_proposal(&built.id())?;
         if author == Author::ThisRun && built.plan.ids().next().is_some() {
             self.note_own_intent(&built.id());

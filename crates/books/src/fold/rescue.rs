@@ -125,6 +125,7 @@ impl Books {
         let (id, coin) = (built.id(), built.plan.inputs[0]);
         // No intent that a later salvage finds may count with this coin.
         self.log_use(&coin.key);
+        self.log_date(&built)?;
         self.store.save(SWEEPS, &id.0.0, &(id, coin.amount));
         self.open_transfer(built, Author::ThisRun)
     }

@@ -174,6 +174,8 @@ pub(super) const CANCELLED_AFTER: Table = Table(158);
 pub(super) const ADOPTED: Table = Table(159);
 /// A transaction that spends change of its own trip, and has not ended, to its parents and its coins' keys.
 pub(super) const CHILDREN: Table = Table(191);
+/// A transaction to how it is `Dated`, if not by its plan. No entry's count depends on it.
+pub(super) const DATES: Table = Table(215);
 
 // Left by releases up to 0.5.0. Table 76 may have junk.
 

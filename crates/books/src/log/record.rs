@@ -74,6 +74,10 @@ pub enum Record {
     },
     /// Transactions that were signed elsewhere. They count together or not at all.
     Signed(Signed),
+    /// So many days since 1970 are closed, and every copy runs release 0.8.0 or later.
+    Closed {
+        days: u32,
+    },
 }
 
 impl Record {

@@ -4,7 +4,9 @@ use std::fmt::{self, Write};
 
 use thistle_money::Amount;
 use thistle_money::text::harmless;
+use thistle_wallet::Incomplete;
 
+use super::completeness::{code_of, explain};
 use super::row::time_of;
 use super::{Query, Row};
 
@@ -22,12 +24,15 @@ const COLUMNS: [&str; 11] = [
     "contact",
 ];
 
+const FILTERED: &str =
+    "FILTERED: Only some payments are listed, and the balances are the whole wallet's.";
+
 /// How a history is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
     /// For people, with amounts in tokens.
     Text,
-    /// With amounts in tokens. The balances are its first and last row.
+    /// With amounts in tokens. The balances are its first and last row, whose memos say if it is incomplete or filtered.
     Csv,
     /// With amounts in base units. It is an array, or with a date an object that has that as `entries`.
     Json,
@@ -49,7 +54,27 @@ impl fmt::Display for Net {
 pub(super) struct Balances {
     pub opening: Net,
     pub closing: Net,
-    pub is_complete: bool,
+    pub lack: Option<Incomplete>,
+    pub is_filtered: bool,
+}
+
+impl Balances {
+    /// What keeps a file from passing for the period's whole statement. It is empty if nothing does.
+    fn warning(self) -> String {
+        let lack = self.lack.map(|it| format!("INCOMPLETE: {}", explain(it)));
+        let filter = self.is_filtered.then(|| FILTERED.to_owned());
+        Vec::from_iter(lack.into_iter().chain(filter)).join(" ")
+    }
+
+    /// The fields of the JSON object, each with its comma.
+    fn fields(self) -> String {
+        let (opening, closing, is_complete) = (self.opening.0, self.closing.0, self.lack.is_none());
+        let why = self.lack.map(|it| format!(r#""why":"{}","#, code_of(it))).unwrap_or_default();
+        let filtered = if self.is_filtered { r#""filtered":true,"# } else { "" };
+        format!(
+            r#""opening":{opening},"closing":{closing},"complete":{is_complete},{why}{filtered}"#
+        )
+    }
 }
 
 /// How one history is written.
@@ -67,10 +92,7 @@ impl Layout {
         let opening = self.balances.map(|it| self.balance("opening", time, it.opening));
         match (self.form, self.balances) {
             (Form::Json, None) => "[".to_owned(),
-            (Form::Json, Some(Balances { opening, closing, is_complete })) => format!(
-                r#"{{"opening":{},"closing":{},"complete":{is_complete},"entries":["#,
-                opening.0, closing.0
-            ),
+            (Form::Json, Some(it)) => format!(r#"{{{}"entries":["#, it.fields()),
             (Form::Csv, _) => self.csv([COLUMNS.map(str::to_owned)]) + &opening.unwrap_or_default(),
             (Form::Text, _) => opening.unwrap_or_default(),
         }
@@ -88,11 +110,19 @@ impl Layout {
 
     fn balance(self, kind: &str, time: Option<String>, amount: Net) -> String {
         let time = time.unwrap_or_default();
+        let warning = self.balances.map(Balances::warning).unwrap_or_default();
         if self.form != Form::Csv {
-            return format!("      {time:<20}  {kind:<8} {amount:>14}\n");
+            let line = format!("      {time:<20}  {kind:<8} {amount:>14}  {warning}");
+            return format!("{}\n", line.trim_end());
         }
         let mut cells = COLUMNS.map(|_| String::new());
-        cells[1..4].clone_from_slice(&[time, kind.to_owned(), amount.to_string()]);
+        cells[1..6].clone_from_slice(&[
+            time,
+            kind.to_owned(),
+            amount.to_string(),
+            String::new(),
+            warning,
+        ]);
         self.csv([cells])
     }
 

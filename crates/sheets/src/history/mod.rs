@@ -1,5 +1,6 @@
 //! A wallet's payments, for people and for their books.
 
+mod completeness;
 mod day;
 mod form;
 mod query;
@@ -9,8 +10,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use thistle_money::WalletAddress;
-use thistle_wallet::{Entry, Kind, OpenOrder, Place, Wallet, WalletError};
+use thistle_wallet::{Entry, Incomplete, Kind, OpenOrder, Place, Wallet, WalletError};
 
+pub use self::completeness::{complete, explain};
 pub use self::day::{Day, NoDay};
 pub use self::form::Form;
 use self::form::{Balances, Layout};
@@ -34,7 +36,6 @@ pub struct Reader {
     head: String,
     rows_written: usize,
     has_ended: bool,
-    is_complete: bool,
     orders: std::vec::IntoIter<OpenOrder>,
     payouts: HashMap<String, String>,
     contacts: HashMap<WalletAddress, String>,
@@ -43,22 +44,21 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// `None` if this history does not begin with the entries that [`Query::after`] stands for. The caller knows
-    /// whether the wallet `is_complete`. A running wallet must be [durable](Wallet::durable) before the first read.
+    /// `None` if this history does not begin with the entries that [`Query::after`] stands for. The `lack` is what
+    /// [`complete`] has found. A running wallet must be [durable](Wallet::durable) before the first read.
     pub async fn new(
         wallet: &Wallet,
         query: Query,
         form: Form,
-        is_complete: bool,
+        lack: Option<Incomplete>,
     ) -> Result<Option<Reader>, WalletError> {
         let mut orders = match query.after.is_some() || query.is_dated() {
             true => Vec::new(),
             false => [wallet.unnamed_orders()?, wallet.orders()?].concat(),
         };
         orders.retain(|order| !order.is_sent);
-        let may_grow = wallet.unfinished_since().is_some_and(|it| !query.is_after(it));
-        let is_complete = is_complete && !(query.to.is_some() && may_grow);
-        let mut balances = Balances { is_complete, ..Balances::default() };
+        let mut balances =
+            Balances { lack, is_filtered: query.is_filtered(), ..Balances::default() };
         let mut period = Vec::<Range<u64>>::new();
         // The entries are in the order in which this copy learnt of them, and not of their dates.
         let mut count = |entry: &Entry| {
@@ -96,21 +96,15 @@ impl Reader {
             period,
             rows_written: 0,
             has_ended: false,
-            is_complete,
             orders: orders.into_iter(),
             payouts: wallet.payout_names()?,
             addresses: HashMap::new(),
         }))
     }
 
-    /// Whether the wallet was complete, and no unfinished payment is dated by the query's last day.
-    pub fn is_complete(&self) -> bool {
-        self.is_complete
-    }
-
-    /// The cursor after its last entry.
-    pub fn cursor(&self) -> u64 {
-        self.end.cursor()
+    /// The cursor after its last entry. With a last day there is none, since later payments may lie behind it.
+    pub fn cursor(&self) -> Option<u64> {
+        self.query.to.is_none().then(|| self.end.cursor())
     }
 
     /// Whether it has listed no payment so far.

@@ -17,7 +17,7 @@ pub struct Query {
     /// The first day. With either day, the list has the wallet's opening and closing balance, and no
     /// payment that is under way.
     pub from: Option<Day>,
-    /// The last day.
+    /// The last day. It does not go with `after`.
     pub to: Option<Day>,
     /// A [`Search`].
     pub search: Option<String>,
@@ -33,8 +33,21 @@ impl Query {
         self.from.or(self.to).is_some()
     }
 
+    /// Whether it may leave out payments of its period.
+    pub(super) fn is_filtered(&self) -> bool {
+        self.after.is_some_and(|it| it > 0)
+            || self.search.as_deref().is_some_and(|it| !Search::new(it).is_empty())
+            || self.address.is_some()
+            || self.payout.is_some()
+    }
+
     /// Why it cannot be answered, if so.
     pub fn fault(&self) -> Option<String> {
+        if self.after.is_some() && self.to.is_some() {
+            let fault = "a cursor does not go with a last day, since the next list would lack the payments \
+                that this one leaves out; go on by `after` alone, or by `from` and `to`";
+            return Some(fault.to_owned());
+        }
         if let Some((from, to)) = self.from.zip(self.to).filter(|(from, to)| from > to) {
             return Some(format!("the first day, {from}, is after the last, {to}"));
         }

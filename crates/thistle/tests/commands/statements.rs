@@ -1,7 +1,7 @@
 //! Closing a month, from a wallet's folder and through its server.
 
 use serde_json::{Value, json};
-use thistle_embed::{Amount, Handle, HistoryForm, HistoryQuery, Pay};
+use thistle_embed::{Amount, Export, Handle, HistoryForm, HistoryQuery, Incomplete, Pay};
 
 use crate::failures::failure;
 use crate::support::{Folder, Process, TOKEN};
@@ -14,6 +14,13 @@ fn memos(entries: &Value) -> Vec<&str> {
     memos
 }
 
+fn run_days_ago(folder: &Folder, days: u32, line: &str) {
+    let source = include_str!("jumping_clock.c").replace("48 * 3600", &format!("-{days} * 86400"));
+    folder.write("jump", "");
+    let output = folder.command(line).env("LD_PRELOAD", folder.shim(&source)).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 #[test]
 fn a_period_has_its_payments_between_two_balances_also_while_the_wallet_is_served() {
     let folder = Folder::new();
@@ -21,14 +28,10 @@ fn a_period_has_its_payments_between_two_balances_also_while_the_wallet_is_serve
     let [ann, bob, eve] =
         ["ann", "bob", "eve"].map(|it| folder.create_wallet(it, "net/network.toml"));
     folder.run(&format!("wallet --dir net/treasury send {ann} 100 --memo capital"));
-    folder.run("wallet --dir ann sync");
-    folder.run(&format!("wallet --dir ann send {bob} 10 --id rent --memo Café"));
-    // Two days later, by Ann's clock.
-    folder.write("jump", "");
+    run_days_ago(&folder, 4, "wallet --dir ann sync");
+    run_days_ago(&folder, 4, &format!("wallet --dir ann send {bob} 10 --id rent --memo Café"));
     folder.write("wages.csv", &format!("address,amount,memo\n{bob},1,=wage\n{eve},2,tip\n"));
-    let mut payout = folder.command("wallet --dir ann payout wages.csv --id march");
-    payout.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
-    assert!(payout.output().unwrap().status.success());
+    run_days_ago(&folder, 2, "wallet --dir ann payout wages.csv --id march");
 
     let all = folder.json("wallet --dir ann history");
     let day = |entry: usize| &all[entry]["time"].as_str().unwrap()[..10];
@@ -57,6 +60,23 @@ fn a_period_has_its_payments_between_two_balances_also_while_the_wallet_is_serve
         assert_eq!(lines[1], format!(",{last}T00:00:00Z,opening,90,,,,,,"));
         assert_eq!(lines[4..], [format!(",{last}T23:59:59Z,closing,87,,,,,,")]);
         assert!(csv.contains(",'=wage,"), "{csv}");
+
+        for (options, mark) in [
+            (format!("--to {last} --search tip"), "FILTERED: "),
+            ("--to 9000-01-01".to_owned(), "INCOMPLETE: The last day has not ended"),
+        ] {
+            for form in ["", "--csv"] {
+                let text = folder.run(&format!("wallet --dir ann history {options} {form}"));
+                let marked = text.lines().filter(|it| it.contains(mark));
+                assert_eq!(marked.count(), ["opening", "closing"].len(), "{text}");
+            }
+        }
+        assert_eq!(ask(&format!("--to {last} --search tip"))["filtered"], true);
+        let early = folder.output("wallet --dir ann history --to 9000-01-01 --json");
+        assert!(String::from_utf8_lossy(&early.stderr).contains("after its midnight in UTC"));
+        let early = serde_json::from_slice::<Value>(&early.stdout).unwrap();
+        assert_eq!(json!([early["complete"], early["why"]]), json!([false, "not_ended"]));
+        folder.refuses(&format!("wallet --dir ann history --after 0 --to {paid}"), "a last day");
 
         let proof = folder.run("wallet --dir ann prove rent");
         for name in ["--id rent", all[1]["key"].as_str().unwrap()] {
@@ -104,14 +124,14 @@ fn a_statement_says_when_payments_may_be_missing_and_its_closing_balance_is_the_
     }
 }
 
-/// It must be complete, and its entries must lead from the opening balance to the closing one.
-fn assert_adds_up(statement: &Value, closing: u64) {
+/// Its entries must lead from the opening balance to the closing one.
+fn assert_adds_up(statement: &Value, closing: u64, is_complete: bool) {
     let signed =
         |it: &Value| it["amount"].as_i64().unwrap() * if it["kind"] == "received" { 1 } else { -1 };
     let entries = statement["entries"].as_array().unwrap().iter().map(signed);
     let sum = statement["opening"].as_i64().unwrap() + entries.sum::<i64>();
     let found = json!([statement["complete"], statement["closing"], sum]);
-    assert_eq!(found, json!([true, closing, closing]), "{statement}");
+    assert_eq!(found, json!([is_complete, closing, closing]), "{statement}");
 }
 
 #[test]
@@ -129,7 +149,7 @@ fn a_statement_lists_what_its_own_check_learns_of_another_copy() {
     for paid in 1..=6 {
         other.pay(Pay::new(paid.to_string(), &bob, Amount::TOKEN)).wait().unwrap();
         let statement = folder.json("wallet --dir ann2 history --from 2020-01-01");
-        assert_adds_up(&statement, (100 - paid) * TOKEN);
+        assert_adds_up(&statement, (100 - paid) * TOKEN, true);
     }
 }
 
@@ -160,5 +180,40 @@ fn a_statement_adds_up_although_a_payment_gets_another_date_while_it_is_read() {
         date() > first_date + 24 * 3600 * 1000
     });
     let text = export.collect::<Result<String, _>>().unwrap();
-    assert_adds_up(&serde_json::from_str(&text).unwrap(), 5 * TOKEN);
+    assert_adds_up(&serde_json::from_str(&text).unwrap(), 5 * TOKEN, false);
+}
+
+#[test]
+fn a_view_key_has_a_complete_statement_once_a_desk_of_a_new_wallet_has_printed_it() {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let ann = folder.create_wallet("ann", "net/network.toml");
+    run_days_ago(&folder, 3, &format!("wallet --dir net/treasury send {ann} 5"));
+    let watch = |name: &str, key: &str| {
+        let key = folder.run(&format!("wallet --dir ann {key}"));
+        let copy = Handle::watch(folder.path(name), folder.path("net/network.toml"), &key, "");
+        let copy = copy.wait().unwrap();
+        copy.sync().wait().unwrap();
+        copy
+    };
+    let all = folder.json("wallet --dir net/treasury history --search 5");
+    let day = all[0]["time"].as_str().unwrap()[..10].parse().unwrap();
+    let query = HistoryQuery { to: Some(day), ..HistoryQuery::default() };
+    let statement =
+        |copy: &Handle| copy.statement(query.clone(), HistoryForm::Json).wait().unwrap();
+    let parsed = |export: Export| {
+        serde_json::from_str(&export.collect::<Result<String, _>>().unwrap()).unwrap()
+    };
+
+    let watcher = watch("eye", "view-key");
+    let early = statement(&watcher);
+    assert_eq!(early.why_incomplete().map(|(reason, _)| reason), Some(Incomplete::Unclosed));
+    assert!(!early.has_cursor() && watcher.export(Some(early.cursor())).wait().is_err());
+    assert_adds_up(&parsed(early), 5 * TOKEN, false);
+    let desk = watch("desk", "desk-key");
+    crate::support::wait_until("the desk has closed the day", || statement(&desk).is_complete());
+    let filed = parsed(statement(&desk));
+    assert_adds_up(&filed, 5 * TOKEN, true);
+    crate::support::wait_until("the watcher has read that", || statement(&watcher).is_complete());
+    assert_eq!(parsed(statement(&watcher)), filed);
 }

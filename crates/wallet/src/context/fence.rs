@@ -1,4 +1,4 @@
-//! Writing the fence and the move, each of which stops copies of earlier releases.
+//! Writing the fences and the move, each of which stops copies of earlier releases.
 
 use thistle_books::Books;
 use thistle_books::log::Plain;
@@ -14,6 +14,10 @@ impl Context {
         let is_own_store = self.read(Books::is_made_after_0_6)?;
         let is_alone = is_own_store && !self.config.may_have_older_copies;
         Ok(self.is_upgraded()? || self.takes_desks()? || is_alone)
+    }
+
+    pub fn may_close(&self) -> bool {
+        self.books.borrow().floor_ms().is_some() || !self.config.may_have_copies_of_0_7
     }
 
     pub fn takes_desks(&self) -> Result<bool> {
@@ -32,6 +36,15 @@ impl Context {
     }
 
     pub async fn upgrade(&self) -> Result<()> {
+        self.fence().await?;
+        if self.read(|books| Ok(books.floor_ms().is_none()))? {
+            self.record(&Record::Closed { days: 0 }).await?;
+        }
+        self.durable().await
+    }
+
+    /// Stops only the releases before 0.7.0.
+    pub async fn fence(&self) -> Result<()> {
         self.keys.logging()?;
         if !self.is_upgraded()? {
             self.record(Plain::Fence).await?;

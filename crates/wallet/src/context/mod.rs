@@ -64,6 +64,8 @@ pub struct Config {
     pub restoring: bool,
     /// A release before 0.7.0 has made the seed, so only the owner may [upgrade](crate::Wallet::upgrade) the wallet.
     pub may_have_older_copies: bool,
+    /// A release before 0.8.0 has, so no day is [closed](crate::Wallet::close_period) until the owner has done that.
+    pub may_have_copies_of_0_7: bool,
 }
 
 pub(crate) struct Context {
@@ -188,18 +190,16 @@ impl Context {
     pub fn received_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>> {
         self.read(|books| {
             let Some(sequence) = books.sequence_of(Direction::In, key)? else { return Ok(None) };
-            Ok(Some(books.posting(sequence)?.entry(sequence, self.keys.network)))
+            Ok(Some(books.shown(books.posting(sequence)?)?.entry(sequence, self.keys.network)))
         })
     }
 
     pub fn entries(&self, after: u64, last: u64, limit: usize) -> Result<Vec<Entry>> {
         let limit = limit.min(usize::try_from(last.saturating_sub(after)).unwrap_or(usize::MAX));
-        let postings = self.read(|books| books.postings(after, limit))?;
-        let network = self.keys.network;
-        Ok(postings
-            .into_iter()
-            .map(|(sequence, posting)| posting.entry(sequence, network))
-            .collect())
+        self.read(|books| {
+            let postings = books.postings(after, limit)?.into_iter();
+            postings.map(|(at, it)| Ok(books.shown(it)?.entry(at, self.keys.network))).collect()
+        })
     }
 
     pub async fn next_entries(&self, after: u64, limit: usize) -> Result<Vec<Entry>> {

@@ -5,7 +5,7 @@
 
 use futures_util::future::join_all;
 use thistle_books::log::{Income, Plain, Record};
-use thistle_books::{Author, Event, Refusal, WalletError};
+use thistle_books::{Event, Refusal, WalletError};
 use thistle_log::Reading;
 use thistle_money::TxId;
 
@@ -37,7 +37,7 @@ impl Interest<'_> {
         match (self, record) {
             (Self::Watchers, _) | (_, Record::Moved(_)) => true,
             (_, Record::Ended { is_burnt, .. }) => !is_burnt,
-            (_, Record::Dropped(_)) => false,
+            (_, Record::Dropped(_) | Record::Closed { .. }) => false,
             (_, Record::Attached { name, .. }) if name.0.starts_with(Refusal::NOTE_PREFIX) => false,
             (_, Record::Old(record)) => record.is_news(),
             (Self::Archive, Record::Stopped { .. } | Record::Payout(_) | Record::Fence) => false,
@@ -183,7 +183,7 @@ impl Context {
                 self.above()?.hear(Event::Unordered)?;
                 let built = self.consult(|books| books.rebuild(plan, intent.transaction))?;
                 if !self.read(|books| books.has_transfer(&intent.transaction))? {
-                    self.write(|books| books.open_transfer(built, Author::Another))?;
+                    self.write(|books| books.preview_transfer(built))?;
                 }
             } else if !is_unpaid && !found.iter().any(|it| matches!(it, Finality::Final(_))) {
                 result = Err(WalletError::Undecided);

@@ -235,7 +235,7 @@ impl<'a> Payout<'a> {
             };
             let lacking = payouts.read(|books| books.unlogged(parts))?;
             if !payouts.is_upgraded()? {
-                payouts.in_time(patience(), payouts.upgrade()).await??;
+                payouts.in_time(patience(), payouts.fence()).await??;
             } else if !lacking.is_empty() {
                 let is_moot = || Ok(payouts.standing(&self.name)?.version != payout.version);
                 payouts.log_rows(&lacking, &patience, is_moot).await?;

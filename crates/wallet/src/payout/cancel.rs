@@ -249,7 +249,7 @@ impl Payouts {
         if !self.may_upgrade()? {
             return Err(Objection::NeedsUpgrade.into());
         }
-        self.upgrade().await?;
+        self.fence().await?;
         // An old batch counts as committed until its slot is seen.
         self.stop_old_payout(id).await?;
         self.await_archive().await?;

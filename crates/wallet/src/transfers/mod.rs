@@ -89,9 +89,9 @@ impl Transfers {
         self.open.borrow().values().filter(|it| !it.is_saved()).cloned().collect()
     }
 
-    pub fn unfinished_since(&self) -> Option<u64> {
-        let payments = self.unsaved().into_iter().filter(|it| !it.built.plan.orders.is_empty());
-        payments.map(|it| it.built.plan.unix_ms).min()
+    pub fn unfinished_since(&self) -> Result<Option<u64>> {
+        let date = |it: Rc<Transfer>| self.read(|books| books.date_of_transfer(&it.built));
+        Ok(self.unsaved().into_iter().map(date).collect::<Result<Vec<_>>>()?.into_iter().min())
     }
 
     /// How many transactions of earlier releases are open, and wait for no stalled cell.

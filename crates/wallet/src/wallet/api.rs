@@ -27,7 +27,7 @@ use crate::rescue::{RescueError, RescueReport, Risk};
 use crate::sweeps::{Leaving, Sweep};
 use crate::transfers::PaymentProof;
 use crate::trips::Submitted;
-use crate::watching::SyncReport;
+use crate::watching::{Incomplete, SyncReport};
 
 /// Passes each call to the part's method of the same name.
 macro_rules! forward {
@@ -152,7 +152,10 @@ forward! {
     /// has made the seed or this store.
     pub fn may_upgrade(&self) -> Result<bool, WalletError>;
 
-    /// Writes the fence, after which copies that run 0.5.0 or 0.6.0 stop, and pay nothing more. It may be
+    /// Whether no copy of release 0.7.0 can be running: the wallet is upgraded, or a later release has made the seed.
+    pub fn may_close(&self) -> bool;
+
+    /// Writes the fences, after which copies that run 0.7.0 or less stop, and pay nothing more. It may be
     /// repeated, and waits for as long as the network is unavailable.
     pub async fn upgrade(&self) -> Result<(), WalletError>;
 
@@ -168,8 +171,8 @@ forward! {
 forward! {
     transfers:
 
-    /// The date of the oldest payment that is decided, and not known to be final. Its entries will have that date.
-    pub fn unfinished_since(&self) -> Option<u64>;
+    /// The date of the oldest transaction that is decided, and not known to be final. Its entries will have that date.
+    pub fn unfinished_since(&self) -> Result<Option<u64>, WalletError>;
 
     /// The proof of the payment that we made to `key`, if we know which address it went to.
     pub fn prove(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>, WalletError>;
@@ -455,6 +458,10 @@ forward! {
     /// The same, in a time that does not grow with the coins. Above 256 of them an online wallet asks after none, and
     /// [says](Balance::coins_checked_unix_ms) when it last did. It keeps asking in the background, after 256 a second.
     pub async fn recent_balance(&self, patience: Duration) -> Balance;
+
+    /// Closes the day of `last_ms` in the log, if that has ended and this copy is up to date. `None` says that the history
+    /// has all entries up to that time: every copy will have the same, with the same dates, for good.
+    pub async fn close_period(&self, last_ms: u64, patience: Duration) -> Result<Option<Incomplete>, WalletError>;
 
     /// Whether this copy has every payment to the wallet, and all that its copies have paid. It asks after no coin.
     pub async fn has_caught_up(&self, patience: Duration) -> bool;

@@ -23,8 +23,8 @@ use thistle_books::{Books, WalletError};
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
 
-use super::Watching;
 use super::search::Search;
+use super::{Incomplete, Watching};
 use crate::context::{Interest, Result};
 use crate::dispatcher::Balance;
 use crate::receiving::Outlook;
@@ -227,6 +227,16 @@ impl Watching {
 
     pub async fn has_caught_up(&self, patience: Duration) -> bool {
         self.confirm(&Scope::Coins, patience).await == Outlook::Complete
+    }
+
+    /// The same, with the patience of a balance. Returns why it has not.
+    pub(super) async fn look_for_period(&self, patience: Duration) -> Option<Incomplete> {
+        let look = self.confirm(&Scope::Coins, patience.saturating_mul(MAX_PATIENCES));
+        let outlook = self.while_answered(patience, look).await;
+        if outlook == Some(Outlook::Hidden) || self.dispatcher.balance().has_stalled_records {
+            return Some(Incomplete::Stalled);
+        }
+        (outlook != Some(Outlook::Complete)).then_some(Incomplete::Behind)
     }
 
     async fn check_balance(&self, least_patience: Duration, may_use_pass: bool) -> Balance {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! freshness  the one test of "up to date"
+//! closing    the one test of "complete" for a period
 //! search     finds what happened while this copy was not looking
 //! moments    adds up income and spending of one moment
 //! passes     ask after many coins in the background
@@ -9,6 +10,7 @@
 //! online     running continuously
 //! ```
 
+mod closing;
 mod freshness;
 mod moments;
 mod online;
@@ -16,6 +18,7 @@ mod passes;
 mod search;
 mod sync;
 
+pub use closing::Incomplete;
 pub(crate) use search::Search;
 pub use sync::SyncReport;
 

@@ -116,13 +116,18 @@ fn syncs_under_a_fast_clock_do_not_date_later_payments_by_their_collection() {
 }
 
 #[test]
-fn no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked() {
+fn a_copy_that_does_not_know_when_it_last_looked_believes_a_payer_from_the_last_close_up_to_now() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    town.send(&payer, plain(&shop, 1)).unwrap();
-    let restored = crate::junk::open_on(&mut town, 2, 400, MemoryStore::new());
+    let (payer, shop) = (town.create(1), town.open_with(2, MemoryStore::new(), on(90)));
+    crate::closing::up_to(&mut town, &shop, 89).unwrap();
+    for day in [0, 95, 9000] {
+        let payer = town.open_with(1, payer.disk.snapshot(), on(day));
+        town.send(&payer, plain(&shop, 1)).unwrap();
+    }
+    let restored = town.open_with(2, MemoryStore::new(), Config { restoring: true, ..on(400) });
     town.sync(&restored);
-    assert_eq!(restored.history()[0].unix_ms / DAY_MS, 400);
+    let days = Vec::from_iter(restored.history().iter().map(|it| it.unix_ms / DAY_MS));
+    assert_eq!(days, [90, 95, 400]);
 }
 
 #[test]

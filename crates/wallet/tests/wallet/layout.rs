@@ -84,7 +84,8 @@ fn the_books_neither_send_nor_wait() {
 #[test]
 fn the_fold_has_no_further_way_in() {
     let logging = ["fold", "save_cursor", "upgrade", "load_fence"];
-    let ahead_of_the_log = ["preview_old", "preview_items", "explain_by_tickets"];
+    let ahead_of_the_log =
+        ["preview_old", "preview_items", "preview_transfer", "explain_by_tickets"];
     let rescuing = ["withdraw_for_rescue", "follow_for_rescue", "open_sweep", "enter_stage"];
     let own_tables = ["log_old_later", "keep_hidden_facts", "end_draft", "log_posted", "see_final"];
     let mut found = BTreeSet::new();

@@ -6,6 +6,7 @@ mod attended;
 mod busy_copies;
 mod busy_shops;
 mod cancels;
+mod closing;
 mod completeness;
 mod copies;
 mod crowds;

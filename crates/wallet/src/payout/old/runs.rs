@@ -158,7 +158,7 @@ impl<'a> Payout<'a> {
             Booking { payout: payout.clone(), id, rows }
         };
         let bookings = cuts.into_iter().take(BOOKINGS_PER_RECORD).map(booking).collect();
-        payouts.upgrade().await?;
+        payouts.fence().await?;
         payouts.record(Plain::Old(thistle_books::old::Record::Booked(bookings))).await?;
         Ok(true)
     }

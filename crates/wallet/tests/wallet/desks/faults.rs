@@ -309,12 +309,12 @@ fn a_complete_copy_knows_the_date_that_an_unfinished_payment_will_have() {
     submit_but_for_one(&mut town, &desk, &file, &coins[0]);
     let watcher = watch_only(&mut town, COLD);
     assert!(town.sync(&watcher).balance.complete);
-    let since = watcher.wallet.unfinished_since();
+    let since = watcher.wallet.unfinished_since().unwrap();
     new_desk(&mut town, COLD);
     town.sync(&watcher);
     let sent = watcher.history().into_iter().filter(|it| matches!(it.kind, Kind::Sent { .. }));
     assert_eq!((since.is_some(), sent.map(|it| it.unix_ms).min()), (true, since));
-    assert_eq!(watcher.wallet.unfinished_since(), None);
+    assert_eq!(watcher.wallet.unfinished_since(), Ok(None));
 }
 
 fn dates(copy: &Holder) -> Vec<u64> {

@@ -44,6 +44,23 @@ fn the_words_alone_find_all_that_the_pages_have() {
 }
 
 #[test]
+fn a_close_leaves_all_that_the_pages_have_on_its_day() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let rent = alice.intent(&coins[..1], "rent", bob.wallet.address(), 30);
+    alice.pay(&mut town, &rent);
+    alice.page(&mut town, 0, &[granted(&coins[0], ""), granted(&coins[1], ""), rent.sent()], ALL);
+    let upgraded = crate::junk::open_on(&mut town, ALICE, 400, alice.store(2, 0, &coins, &[]));
+    town.sync(&upgraded);
+    let history = upgraded.history();
+    let filed = crate::closing::up_to(&mut town, &upgraded, 399).unwrap();
+    assert_eq!((filed.len(), upgraded.history()), (3, history));
+    for copy in [town.restore(ALICE), watch_only(&mut town, ALICE)] {
+        town.sync(&copy);
+        assert_eq!(crate::closing::up_to(&mut town, &copy, 399).as_ref(), Ok(&filed));
+    }
+}
+
+#[test]
 fn a_page_beyond_places_that_reopened_empty_is_found_by_either_flag() {
     for flag in 0..2 {
         let (mut town, alice, coins, _) = scene(1, 7);
