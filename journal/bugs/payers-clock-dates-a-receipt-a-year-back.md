@@ -6,8 +6,9 @@
 
 **Cause.** A store with no time of its last search took 1970 for it.
 
-**Fix.** Such a store dates payments by their collection, until it has searched once.
+**Fix.** An upgraded store dates payments by their collection, until it has searched once. A restored one did too, which [emptied a watch-only copy's months](new-desk-empties-a-closed-month.md).
+It now goes back no further than the log's last income or [close](../closed-days.md). If the log has neither, the payer's clock is the only witness, and is believed.
 
-**Test.** `no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked`, in `crates/wallet/tests/wallet/dates.rs`.
+**Test.** `a_restored_copy_lets_no_payer_date_a_payment_before_the_last_income_or_close_in_the_log`, in `crates/wallet/tests/wallet/dates.rs`.
 
-**Cost.** What that one sync collects is dated as 0.5.0 dated it.
+**Cost.** What an upgraded store's first sync collects is dated as 0.5.0 dated it.

@@ -8,10 +8,10 @@ Reading found a sibling. After one sync under a clock that was years fast, all p
 **Cause.** [A payer's date](history-dates-by-collection.md) counted only between the last search and now. Any other gave way to now, which for a slow clock is the furthest date that is possible.
 A last search in the future left no such time at all.
 
-**Fix.** The date is clamped to that time, so a slow clock gives the last search and a fast one gives now. The store also keeps the search before its last leap of a week or more, and goes by that if the last one lies in the future.
+**Fix.** The date is clamped to that time, so a slow clock gives the last search and a fast one gives now. A last search that lies in the future bounds nothing.
 
 **Tests.** `a_wrong_clock_gives_a_payment_the_nearest_date_that_is_possible` and `syncs_under_a_fast_clock_do_not_date_later_payments_by_their_collection` in `crates/wallet/tests/wallet/dates.rs`.
 
-**Cost.** One row in the store. A payer gains nothing, since it could name that date before.
+**Cost.** After a sync under a fast clock, only a [close](../closed-days.md) bounds a payer's date, until the next sync.
 
-**What cannot be known.** A wrong date that lies within the time away passes. A restored folder has no last search, and believes no payer: one could otherwise move income into a closed year.
+**What cannot be known.** A wrong date that lies within the time away passes.

@@ -20,10 +20,22 @@ impl Books {
         }
     }
 
+    /// For income that a restoring store first learns of from the log: its writer had looked at the inboxes by then.
+    pub(crate) fn hear_of_listing(&mut self, unix_ms: u64) -> Result<(), StoreError> {
+        if self.store.load(HEAD, LISTED_AT)? < Some(unix_ms) {
+            self.set_listed_at(unix_ms);
+        }
+        Ok(())
+    }
+
     pub fn date_of_listed(&self, paid: &Received, now_ms: u64) -> Result<u64, StoreError> {
-        let is_past = |it: &u64| *it <= now_ms.saturating_add(LEAST_STEP_MS);
-        // A restored store cannot tell how long the wallet was away, and another copy may have shown the payment long ago.
-        let left_ms = self.store.load(HEAD, LISTED_AT)?.filter(is_past).unwrap_or(0).min(now_ms);
+        let left_ms = match self.store.load::<u64>(HEAD, LISTED_AT)? {
+            Some(listed) if listed <= now_ms.saturating_add(LEAST_STEP_MS) => listed.min(now_ms),
+            // A store that is just upgraded cannot tell how long the wallet was away.
+            None if !self.totals.restoring => now_ms,
+            // That clock was wrong, or no copy has logged any income. A watch-only one may have shown this long ago.
+            _ => 0,
+        };
         Ok(paid.unix_ms.map_or(now_ms, |it| it.clamp(left_ms, now_ms)))
     }
 }

@@ -134,7 +134,11 @@ impl Books {
     }
 
     fn fold_income(&mut self, income: &Income) -> Result<(), WalletError> {
+        let entries = self.totals.last_sequence;
         let arrival = self.credit_income(income)?;
+        if self.totals.restoring && self.totals.last_sequence > entries {
+            self.hear_of_listing(arrival.unix_ms)?;
+        }
         self.forget_kept_note(&arrival.output.key)?;
         if income.may_be_old() && self.hidden_sales() > 0 {
             self.log_collected(&arrival.posting())?;

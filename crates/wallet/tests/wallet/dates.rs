@@ -115,18 +115,30 @@ fn syncs_under_a_fast_clock_do_not_date_later_payments_by_their_collection() {
     assert_eq!(shop.history()[0].unix_ms / DAY_MS, 95);
 }
 
-#[test]
-fn a_copy_that_does_not_know_when_it_last_looked_believes_a_payer_from_the_last_close_up_to_now() {
+/// The days that a copy which is restored on day 400 gives to payments by clocks that show days 0, 95 and 9000.
+fn days_after_restore(before: fn(&mut Town, &Holder, &Holder)) -> Vec<u64> {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.open_with(2, MemoryStore::new(), on(90)));
-    crate::closing::up_to(&mut town, &shop, 89).unwrap();
+    before(&mut town, &payer, &shop);
     for day in [0, 95, 9000] {
         let payer = town.open_with(1, payer.disk.snapshot(), on(day));
         town.send(&payer, plain(&shop, 1)).unwrap();
     }
     let restored = town.open_with(2, MemoryStore::new(), Config { restoring: true, ..on(400) });
     town.sync(&restored);
-    let days = Vec::from_iter(restored.history().iter().map(|it| it.unix_ms / DAY_MS));
+    let paid = restored.history().into_iter().filter(|it| it.amount.0 == 1);
+    paid.map(|it| it.unix_ms / DAY_MS).collect()
+}
+
+#[test]
+fn a_restored_copy_lets_no_payer_date_a_payment_before_the_last_income_or_close_in_the_log() {
+    let days = days_after_restore(|town, payer, shop| {
+        town.send(payer, plain(shop, 2)).unwrap();
+        town.sync(shop);
+    });
+    assert_eq!(days, [90, 95, 400]);
+    let days =
+        days_after_restore(|town, _, shop| _ = crate::closing::up_to(town, shop, 89).unwrap());
     assert_eq!(days, [90, 95, 400]);
 }
 

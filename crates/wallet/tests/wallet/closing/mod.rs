@@ -75,6 +75,7 @@ fn scene(world_seed: u64, coins: &[u64]) -> (Town, Holder, Holder) {
         let first = town.create(name);
         with_clock(&mut town, &first, RIGHT)
     });
+    town.sync(&shop);
     (town, shop, payer)
 }
 
@@ -128,16 +129,10 @@ fn an_order_that_waits_over_midnight_is_dated_after_the_close_that_overtook_it()
 fn a_late_note_is_dated_after_the_close_at_a_copy_that_was_idle() {
     let (mut town, laptop, payer) = scene(1, &[1000]);
     let (phone, watcher) = (copy(&mut town, Role::Seed), copy(&mut town, Role::Watcher));
-    // With the turn at its log, the payer plans and dates the next payment at once.
-    let bank = town.create(3);
-    town.send(&payer, plain(&bank, 1)).unwrap();
-    let outage = drop_requests(&mut town, &payer, |_| true);
-    let sending = town.start(&payer, plain(&laptop, 5));
-    town.world.run_for(Duration::from_secs(2));
     set_clocks(101, 1);
     assert_eq!(closing(&mut town, &laptop, 100), Ok(1000));
-    town.world.lift(outage);
-    town.world.finish(sending).unwrap();
+    let payer = with_clock(&mut town, &payer, Clock::Wall(|| 100 * DAY_MS + 23 * HOUR_MS));
+    town.send(&payer, plain(&laptop, 5)).unwrap();
     // The watcher has the payment before the log has.
     for copy in [&watcher, &phone, &laptop] {
         town.sync(copy);
