@@ -24,6 +24,7 @@ pub enum Plain {
     Old(old::Record),
     Fence,
     Moved(PublicKey),
+    Closed { days: u32 },
 }
 
 impl From<Plain> for Record {
@@ -44,6 +45,7 @@ impl From<Plain> for Record {
             Plain::Old(record) => Self::Old(record),
             Plain::Fence => Self::Fence,
             Plain::Moved(key) => Self::Moved(key),
+            Plain::Closed { days } => Self::Closed { days },
         }
     }
 }

@@ -38,7 +38,7 @@ impl Context {
     pub async fn upgrade(&self) -> Result<()> {
         self.fence().await?;
         if self.read(|books| Ok(books.floor_ms().is_none()))? {
-            self.record(&Record::Closed { days: 0 }).await?;
+            self.record(Plain::Closed { days: 0 }).await?;
         }
         self.durable().await
     }

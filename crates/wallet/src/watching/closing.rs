@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_books::DAY_MS;
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 
 use super::Watching;
 use crate::context::Result;
@@ -37,7 +37,7 @@ impl Watching {
             return Ok(None);
         }
         // What came before this time is credited by the look, and so keeps its date.
-        let began_ms = self.unix_ms();
+        let (began_ms, patience) = (self.unix_ms(), self.on_this_link(patience));
         let lack = self.look_for_period(patience).await;
         if self.is_closed(last_ms) {
             return self.judge_period(last_ms);
@@ -69,7 +69,7 @@ impl Watching {
         let Some(days) = u32::try_from(days).ok().filter(|_| days * DAY_MS > last_ms) else {
             return Ok(false);
         };
-        self.record(&Record::Closed { days }).await?;
+        self.record(Plain::Closed { days }).await?;
         if self.judge_period(last_ms)? == Some(Incomplete::Unfinished) {
             // The turn may have brought payments of other copies.
             self.transfers.check_transfers().await?;
