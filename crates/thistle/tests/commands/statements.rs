@@ -65,8 +65,8 @@ fn a_period_has_its_payments_between_two_balances_also_while_the_wallet_is_serve
             (format!("--to {last} --search tip"), "FILTERED: "),
             ("--to 9000-01-01".to_owned(), "INCOMPLETE: The last day has not ended"),
         ] {
-            for form in ["", "--csv"] {
-                let text = folder.run(&format!("wallet --dir ann history {options} {form}"));
+            for form in ["", " --csv"] {
+                let text = folder.run(&format!("wallet --dir ann history {options}{form}"));
                 let marked = text.lines().filter(|it| it.contains(mark));
                 assert_eq!(marked.count(), ["opening", "closing"].len(), "{text}");
             }
