@@ -111,13 +111,15 @@ impl Reader {
                     self.unix_ms = entry.unix_ms;
                     take_entry(wallet, *entry, &mut steps)?;
                 }
-                Trade::Attachment(it) if self.places.get(&it.name) == Some(&place) => {
-                    if it.is_archived {
+                Trade::Attachment(it) => {
+                    let last = self.places.get(&it.name).copied();
+                    name = (last == Some(place)).then(|| it.name.clone());
+                    let logged = wallet.overruled(&it.name)?.or(last.zip(Some(it)));
+                    if let Some((_, it)) = logged.filter(|(at, it)| *at == place && it.is_archived)
+                    {
                         steps.extend(adoption(wallet, &it)?);
                     }
-                    name = Some(it.name);
                 }
-                Trade::Attachment(_) => {}
             }
             let is_in_doubt = |it: &Step| {
                 matches!(it, Step::Record(_, Past::Unknown) | Step::Adopt(.., Past::Unknown))

@@ -9,7 +9,7 @@ use thistle_store::{StoreError, StoreExt};
 use super::attachments::Attachment;
 use super::{Books, missing};
 use crate::Entry;
-use crate::fold::tables::TRADE;
+use crate::fold::tables::{OVERRULED, TRADE};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Row {
@@ -31,6 +31,30 @@ impl Books {
     pub(crate) fn add_to_trade(&mut self, row: &Row) {
         self.totals.trades += 1;
         self.store.save(TRADE, &self.totals.trades.to_be_bytes(), row);
+    }
+
+    /// Lists the log's terms of an invoice that keeps this copy's own.
+    pub(crate) fn list_overruled(&mut self, logged: &Attachment) {
+        self.add_to_trade(&Row::Attachment(logged.name.clone()));
+        self.store.save(OVERRULED, logged.name.as_bytes(), &(self.totals.trades, logged));
+    }
+
+    /// Shows this copy's `own` terms, and keeps the log's in their place.
+    pub fn overrule(&mut self, own: &Attachment) -> Result<(), StoreError> {
+        if let Some(logged) = self.attachment(&own.name)?.filter(|it| it.is_archived) {
+            let rows = self.range::<Row>(TRADE, &[], usize::MAX)?;
+            let is_its =
+                |(_, row): &(_, Row)| matches!(row, Row::Attachment(it) if *it == own.name);
+            let before = rows.iter().rposition(is_its).ok_or_else(|| missing("values"))?;
+            self.store.save(OVERRULED, own.name.as_bytes(), &(before as u64 + 1, logged));
+        }
+        self.show(own);
+        Ok(())
+    }
+
+    /// The log's value under this name, after its place in the list, if this copy shows another.
+    pub fn overruled(&self, name: &str) -> Result<Option<(u64, Attachment)>, StoreError> {
+        self.store.load(OVERRULED, name.as_bytes())
     }
 
     pub fn trades_after(&self, serial: u64, limit: usize) -> Result<Vec<Trade>, StoreError> {

@@ -158,7 +158,9 @@ impl Books {
         if is_first {
             self.store.save(LOGGED_NAMES, name.as_bytes(), &());
             let logged = Attachment { name: name.into(), value: value.into(), is_archived: true };
-            if !self.would_reopen(&logged)? {
+            if self.would_reopen(&logged)? {
+                self.list_overruled(&logged);
+            } else {
                 self.show(&logged);
             }
         }

@@ -92,6 +92,8 @@ pub(crate) const COUNTED: Table = Table(171);
 pub(crate) const SEEN: Table = Table(177);
 /// An open transaction that was signed elsewhere to its `Presigned`.
 pub(crate) const PRESIGNED: Table = Table(190);
+/// An invoice's name to the place and value of the log's terms, where a watch-only copy shows its own.
+pub(crate) const OVERRULED: Table = Table(216);
 
 // Logged.
 

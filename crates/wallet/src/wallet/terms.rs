@@ -22,7 +22,7 @@ impl Wallet {
             && !Terms::of(&logged)?.is_covered_by(received)
         {
             let own = Attachment { value: terms.to_late_value(), is_archived: false, ..logged };
-            self.0.change(|books| books.show(&own))?;
+            self.0.write(|books| books.overrule(&own))?;
         }
         Ok(())
     }

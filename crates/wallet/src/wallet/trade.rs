@@ -1,6 +1,6 @@
 //! Reading the list of trade, and a reader's bookmark.
 
-use thistle_books::{Bookmark, Books, Trade, WalletError};
+use thistle_books::{Attachment, Bookmark, Books, Trade, WalletError};
 use thistle_money::OneTimeKey;
 
 use super::Wallet;
@@ -25,6 +25,11 @@ impl Wallet {
     /// Up to `limit` items after the first `serial`.
     pub fn trades_after(&self, serial: u64, limit: usize) -> Result<Vec<Trade>, WalletError> {
         self.0.read(|books| books.trades_after(serial, limit))
+    }
+
+    /// The log's terms of an invoice, after their place in the list, if this watch-only copy keeps its own.
+    pub fn overruled(&self, memo: &str) -> Result<Option<(u64, Attachment)>, WalletError> {
+        self.0.read(|books| books.overruled(memo))
     }
 
     /// The last one that this store was given.

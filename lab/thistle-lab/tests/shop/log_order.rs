@@ -113,3 +113,37 @@ fn a_copy_that_lacks_only_a_matched_event_is_behind_too() {
     assert_eq!(logged(&market, &market.shop.full, 2), page);
     assert_eq!(market.shop.full.get(&path).unwrap(), nothing);
 }
+
+#[test]
+fn a_watcher_that_keeps_its_own_paid_terms_lists_those_of_the_log_also_with_a_rebuilt_store() {
+    for is_rebuilt in [false, true] {
+        let market = Market::open(None);
+        let (to, seed) = (address(&market.shop), &market.shop.full);
+        let folder = market.shop_folder().join("watcher");
+        let mut watcher = Served::watch(&market.fleet, 1, &folder).unwrap();
+        bill(&watcher.full, "a", 5);
+        market.pay("part", &to, 5, "invoice:a");
+        let is_paid = |api: &Api| api.get("/v1/invoices/a").unwrap()["status"] == "paid";
+        market.wait_until("the watcher's own invoice is paid", || is_paid(&watcher.full));
+        bill(seed, "a", 10);
+        bill(seed, "later", 1);
+        if is_rebuilt {
+            drop(watcher);
+            std::fs::remove_dir_all(folder.join("store")).unwrap();
+            watcher = Served::watch(&market.fleet, 1, &folder).unwrap();
+        }
+        market.wait_until("it has read the log", || {
+            watcher.full.get("/v1/invoices/later").is_ok()
+                && watcher.full.get("/v1/status").unwrap()["complete"] == true
+        });
+        assert!(is_paid(&watcher.full) && !is_paid(seed));
+        market.pay("rest", &to, 5, "invoice:a");
+        let mut page = Value::Null;
+        market.wait_until("the log completes the invoice", || {
+            page = logged(&market, seed, 1);
+            page["events"].as_array().unwrap().iter().any(|it| it["completes_invoice"] == true)
+        });
+        let count = page["events"].as_array().unwrap().len();
+        assert_eq!(logged(&market, &watcher.full, count), page);
+    }
+}
