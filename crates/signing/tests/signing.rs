@@ -213,7 +213,11 @@ fn a_false_plan_is_refused() {
         refusal(&|it| it.coins = vec![it.coins[0].clone(); MAX_COINS + 1]),
         PlanError::Coins
     );
-    assert_eq!(refusal(&|it| it.purpose = Purpose::Upkeep), PlanError::Coins);
+    let false_upkeep = |it: &mut Unsigned| {
+        it.purpose = Purpose::Upkeep;
+        it.coins[1].input.amount.0 += 1;
+    };
+    assert_eq!(refusal(&false_upkeep), false_coin);
     assert_eq!(of_items(|it| it.clear()), PlanError::Rows);
     let scattered = payout("March", 1, (0..=MAX_BATCHES as u32).map(|it| 2 * it));
     assert_eq!(refusal(&|it| it.purpose = scattered.clone()), PlanError::Rows);
