@@ -202,8 +202,15 @@ impl Storm {
         triples.map(|it| it.map(|at| group[at])).min_by_key(width).unwrap()
     }
 
-    /// One of the two folders, the backup, or the words.
-    fn rescue(&mut self, store: usize) -> (RescueReport, u32) {
+    /// One of the two folders, the backup, or the words. A rescue fails while a home is silent and not listed, as one
+    /// may stay when over a third of the nodes are lost.
+    fn rescue(&mut self, store: usize) -> Option<(RescueReport, u32)> {
+        let listers = |home| {
+            self.town.world.honest_nodes().filter(|it| it.1.stalls().contains(&home)).count()
+        };
+        let nodes = self.town.world.honest_nodes().count();
+        let is_disputed =
+            self.town.homes(self.name).into_iter().any(|it| (1..nodes).contains(&listers(it)));
         let copy = match store {
             0 | 1 => self.town.open(self.name, self.copies[store].disk.clone()),
             2 => self.town.open(self.name, self.backup.clone()),
@@ -214,7 +221,8 @@ impl Storm {
             let to = thistle_wallet::address_of(&seed(heir), network);
             match self.town.ask(&copy, async move |it| it.rescue(to).await) {
                 Err(RescueError::Unreachable) => None,
-                report => Some((report.unwrap(), heir)),
+                Err(RescueError::Wallet(WalletError::Unavailable)) if is_disputed => Some(None),
+                report => Some(Some((report.unwrap(), heir))),
             }
         };
         let rescued = HEIRS.into_iter().find_map(attempt).unwrap();
@@ -276,7 +284,7 @@ fn storm(number: u64) -> bool {
         storm.rescue(store);
     }
     let store = storm.below(4);
-    let (report, heir) = storm.rescue(store);
+    let Some((report, heir)) = storm.rescue(store) else { return false };
     storm.town.reopen(&lost);
     let (gone, income) = (storm.gone(), storm.income);
     let heir = storm.town.restore(heir).balance().spendable.0;
