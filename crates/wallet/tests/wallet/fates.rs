@@ -6,12 +6,13 @@ use thistle_crypto::hash;
 use thistle_protocol::Request;
 use thistle_wallet::payout::{Aim, Objection, PayoutError};
 use thistle_wallet::{OrderState, Outcome, SendError};
+use thistle_world::Verdict;
 
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, is_paid, scene, scene_of};
 use crate::payouts::{book, cancel, heard, rows, run};
 use crate::restoring::watch_only;
-use crate::town::{Holder, named, seeds};
+use crate::town::{Holder, named, request, seeds};
 
 /// All but a refusal's reason, which only the copy that gave it has.
 fn view(copy: &Holder, id: &str) -> impl PartialEq + std::fmt::Debug + use<> {
@@ -81,4 +82,28 @@ fn a_payout_that_had_not_heard_of_a_refusal_does_not_outdate_the_copy_that_had()
     });
     let is_outdated = matches!(failures[0], Err(PayoutError::Refused(Objection::Cancelled(_))));
     assert!(is_outdated && failures[1] == Ok(None), "they refuse each other: {failures:?}");
+}
+
+/// Its intent has yet to say whether that amount stood for all.
+#[test]
+fn a_payment_that_is_only_proposed_may_have_paid_and_has_no_amount_yet() {
+    let mut open_looks = 0;
+    for mut accepts in 1..14 {
+        let (mut town, [payer, other, shop, _]) = scene();
+        // With the turn, its next head is the intent's.
+        town.attach(&payer, "turn", 1);
+        town.world.run_for(SECOND);
+        let id = payer.id;
+        town.world.filter(move |envelope| {
+            let is_accept = matches!(request(envelope), Some(Request::Accept { .. }));
+            accepts -= i32::from(envelope.from == id && is_accept);
+            if envelope.from == id && accepts < 0 { Verdict::Drop } else { Verdict::Pass }
+        });
+        let _paying = town.start(&payer, named("rent", &shop, 30));
+        town.world.run_for(2 * SECOND);
+        let look = town.ask(&other, async |it| it.look_at_id("rent").await).unwrap();
+        assert_eq!(look.paid().is_some(), other.wallet.is_id_taken("rent").unwrap());
+        open_looks += usize::from(look.may_have_paid() && look.paid().is_none());
+    }
+    assert!(open_looks > 0, "no look has met the intent undecided");
 }
