@@ -17,4 +17,4 @@ So the last run's orders are held until the machine has been up for 2 minutes. O
 
 **Not shown again.** A later tester's Chromium brought its cancel within 1.5 s after silences of 45 and 75 s, once each. So those runs did not need the fix.
 
-**What it cannot do.** If the path between the page and a restarted server is cut, the cancel is still too late, and the page says so.
+**What it cannot do.** The page's own orders now [end with their run](../orders-that-end-with-their-run.md). For a program's, if the path between the page and a restarted server is cut, the cancel is still too late, and the page says so.

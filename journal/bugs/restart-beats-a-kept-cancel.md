@@ -13,7 +13,7 @@ that its caller repeats. The time allows for a hidden tab, whose timers fire onc
 Asking the page to confirm each order would break "You can close this page". Going online later is not enough, since any new payment wakes all orders.
 Holding back all other requests would fill the browser's six connections, and keep the cancel out.
 
-**What it cannot do.** A page that reaches the server more than 3 seconds after its start is too late. The payment's row then says so.
+**What it cannot do.** The page's own orders now [end with their run](../orders-that-end-with-their-run.md). For a program's, a page that reaches the server more than 3 seconds after its start is too late. The payment's row then says so.
 
 **Test.** `page_cancels::a_kept_cancel_wins_against_a_restart_on_a_working_network`.
 

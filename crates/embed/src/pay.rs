@@ -27,6 +27,7 @@ pub struct Pay {
     lines: Vec<Line>,
     after_refusal: Option<String>,
     unless_twin: Option<Seen>,
+    is_attended: bool,
 }
 
 impl Pay {
@@ -36,8 +37,14 @@ impl Pay {
     /// `to` is an address or a `thistle:` payment request. A request must ask for `amount` or for none,
     /// so that a stranger cannot choose it.
     pub fn new(id: impl Into<String>, to: impl ToString, amount: Amount) -> Pay {
-        Pay { id: id.into(), lines: Vec::new(), after_refusal: None, unless_twin: None }
-            .and(to, amount)
+        Pay {
+            id: id.into(),
+            lines: Vec::new(),
+            after_refusal: None,
+            unless_twin: None,
+            is_attended: false,
+        }
+        .and(to, amount)
     }
 
     /// Adds a recipient, of up to 1,000. One transaction pays all of them, or none.
@@ -67,9 +74,16 @@ impl Pay {
         Pay { unless_twin: seen.into(), ..self }
     }
 
+    /// If the wallet stops before this is decided, it refuses it at its next start. That suits a person who
+    /// may try to cancel it while the wallet is down.
+    #[must_use]
+    pub fn attended(self, is_attended: bool) -> Pay {
+        Pay { is_attended, ..self }
+    }
+
     /// The payment, and how it is asked for.
     pub(crate) fn check(self, network: NetworkId) -> Result<(Payment, Asking), Error> {
-        let Pay { id, lines, after_refusal, unless_twin } = self;
+        let Pay { id, lines, after_refusal, unless_twin, is_attended } = self;
         if lines.len() > MAX_RECIPIENTS {
             return Err(SendError::Invalid(InvalidPayment::Size).into());
         }
@@ -92,7 +106,14 @@ impl Pay {
             recipients.push(recipient);
         }
         let counted = Counted::in_request(&lines[0].to);
-        let asking = Asking { has_expired, expires, counted, unless_twin, ..after_refusal.into() };
+        let asking = Asking {
+            has_expired,
+            expires,
+            counted,
+            unless_twin,
+            is_attended,
+            ..after_refusal.into()
+        };
         Ok((Payment { id: Some(id), recipients }, asking))
     }
 }

@@ -30,10 +30,11 @@
 /** @typedef {Error & { code?: string, refusal?: string, twins?: string[] }} Failure It has a code only if the wallet itself answered. */
 
 /**
- * @typedef {{ isOk: boolean, json: string, isComplete?: boolean }} Answer
+ * @typedef {{ isOk: boolean, json: string, isComplete?: boolean, why?: string | null }} Answer
  * @typedef {object} Host Where the wallet runs.
  * @property {(path: string, body: string | undefined, signal: AbortSignal) => Promise<Answer>} call
  * @property {Pick<Storage, "getItem" | "setItem" | "removeItem">} memory Keeps the payment and the cancels whose outcomes are unknown.
+ * @property {boolean} isRemote A cancel cannot reach it while it is down, so it must not go on with the page's orders after a restart.
  * @property {number} quietS How long to wait for an event before looking again, while all is well.
  * @property {string} ifClosed What closing the page does to a payment that waits.
  * @property {string} [ifLocked] What Lock has done to one, if anything.
@@ -144,7 +145,7 @@ export function get(path, query = {}) {
  * @returns {Promise<Receipt>}
  */
 export const pay = ({ id, to, memo, after_refusal, since, besideIds: beside }, units, request) =>
-  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal, unless_twin: { since, beside } }).slice(1)}`, request);
+  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal, attended: host.isRemote, unless_twin: { since, beside } }).slice(1)}`, request);
 
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payment?${encode({ id })}`);

@@ -34,7 +34,7 @@ function showBalance({ watch_only }, isCurrent) {
     hasCounted && !isCurrent && `The last count was ${toTokens(spendable)} tokens, which may be too high or too low.`,
     pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back, or payments to you that are not final yet"}.`,
     frozen && `${toTokens(frozen)} more is frozen, until the nodes that hold it are back.`,
-    balance?.has_stalled_records && "A stalled part of the network may hide payments to you. What was counted can still be sent.",
+    balance?.has_stalled_records && "A stalled part of the network may hide payments to you.",
     checked && `What other software may have spent with these keys was last checked at ${new Date(checked).toLocaleString()}.`,
     watch_only && "This wallet is watch-only: it cannot send.",
   ];

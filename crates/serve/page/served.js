@@ -16,9 +16,11 @@ setHost({
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     // A browser's cache would make equal questions wait for each other, even those of other tabs.
     const response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal, cache: "no-store" });
-    return { isOk: response.ok, json: await response.text(), isComplete: response.headers.get("thistle-complete") === "true" };
+    const [isComplete, why] = [response.headers.get("thistle-complete") === "true", response.headers.get("thistle-why")];
+    return { isOk: response.ok, json: await response.text(), isComplete, why };
   },
   memory: sessionStorage,
+  isRemote: true,
   // The balance also changes without an event, as change comes back.
   quietS: 1,
   ifClosed: "You can close this page.",

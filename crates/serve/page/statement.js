@@ -13,12 +13,12 @@ async function save() {
   const query = Object.fromEntries(Object.entries({ from, to }).filter(([, value]) => value));
   say("statement-result", "Reading the history…", "hint");
   try {
-    const { isOk, json: text, isComplete } = await host.call(`history.csv?${encode(query)}`, undefined, AbortSignal.timeout(PATIENCE_MS));
+    const { isOk, json: text, isComplete, why } = await host.call(`history.csv?${encode(query)}`, undefined, AbortSignal.timeout(PATIENCE_MS));
     if (!isOk) return say("statement-result", sentence(JSON.parse(text).message));
     const href = URL.createObjectURL(new Blob([text], { type: "text/csv" }));
     Object.assign(make("a", ""), { href, download: `${["history", from, to, !isComplete && "incomplete"].filter(Boolean).join("_")}.csv` }).click();
     setTimeout(() => URL.revokeObjectURL(href), PATIENCE_MS);
-    if (!isComplete) say("statement-result", "Saved, but the wallet is not up to date. Payments may be missing, and the balances wrong.");
+    if (!isComplete) say("statement-result", `Saved, but payments may be missing, and the balances wrong. ${sentence(why ?? "the wallet is not up to date")}`);
     else say("statement-result", "Saved.", "done");
   } catch {
     say("statement-result", "The wallet cannot be reached.");

@@ -31,6 +31,8 @@ pub struct NewPayment {
     pub after_refusal: Option<String>,
     #[serde(default)]
     check_first: bool,
+    #[serde(default)]
+    attended: bool,
     unless_twin: Option<Past>,
 }
 
@@ -152,7 +154,8 @@ pub async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Fail
 
 /// Pays, or repeats the answer for an id that has paid.
 pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure> {
-    let NewPayment { id, to, amount, memo, after_refusal, check_first, unless_twin } = payment;
+    let NewPayment { id, to, amount, memo, after_refusal, check_first, attended, unless_twin } =
+        payment;
     check_id(&id)?;
     if check_first {
         let id = id.clone();
@@ -160,7 +163,8 @@ pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure
     }
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
     let seen = unless_twin.map(|Past { since, beside }| Seen { since, beside });
-    answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay.unless_twin(seen))).await
+    answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay.unless_twin(seen).attended(attended)))
+        .await
 }
 
 /// Pays all, or repeats the answer for an id that has.
@@ -301,8 +305,9 @@ pub async fn under_way(
     limit: Option<usize>,
     search: &str,
 ) -> Result<Value, Failure> {
-    let (limit, search) = (page_limit(limit)?, Search::new(search));
+    let (limit, search) = (page_limit(limit)?, search.to_owned());
     let list = move |wallet: &Wallet| {
+        let search = Search::in_wallet(&search, wallet)?;
         let (orders, refused) = (wallet.orders()?, wallet.refused_orders()?);
         let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
         let refused = refused.iter().filter(|order| is_found(order, &search));

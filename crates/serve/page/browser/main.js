@@ -17,6 +17,7 @@ const ELSEWHERE_MS = 500;
 setHost({
   call: callEngine,
   memory,
+  isRemote: false,
   quietS: 10,
   ifClosed: "Keep the wallet open. Otherwise it goes on when you next unlock it.",
   ifLocked: "A payment had not ended. It stands still until you unlock the wallet.",

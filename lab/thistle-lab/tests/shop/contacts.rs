@@ -55,6 +55,9 @@ fn a_contact_is_added_paid_named_found_and_gone_once_another_copy_has_removed_it
     market.wait_until("it alone is found", || {
         browser.count("#history > *") == 1 && browser.count("#history .sent") == 1
     });
+    let yacht = json!({ "id": "yacht", "to": to, "amount": 90_000_000 });
+    assert_eq!(market.shop.full.call("/v1/payments", Some(&yacht)).unwrap().0, 422);
+    browser.await_text("#refused", "Not sent 90");
     assert_eq!(remove(&copy.full, name), true);
     browser.await_text("#history .sent", "to Bob,");
     assert_eq!(browser.count(".contact"), 1);

@@ -10,6 +10,13 @@ use crate::page_outcomes::till;
 use crate::page_twins::second_tab;
 use crate::proxy::Sends;
 
+/// Unlike the page's own, such an order goes on after a restart.
+fn order_as_a_program(market: &Market) {
+    let (api, to) = (market.shop.full.clone(), address(&market.customer));
+    let order = json!({ "id": "rent", "to": to, "amount": 3_000_000, "check_first": true });
+    std::thread::spawn(move || api.post("/v1/payments", &order).is_ok());
+}
+
 fn leave_eight_waiting(market: &Market, browser: &Browser) {
     market.strike_three(FaultKind::Pause);
     for amount in 1..=8 {
@@ -212,8 +219,8 @@ fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
     let mut market = Market::open(None);
     let (browser, proxy) = till(&market);
     market.strike_three(FaultKind::Pause);
-    send(&browser, &market.customer, "3");
-    browser.await_text("#send-result", "The wallet has this payment");
+    order_as_a_program(&market);
+    browser.await_text("#orders button", "Cancel");
     // The timers of a tab that is out of sight fire once a second.
     browser.evaluate(
         "void (window.setTimeout = ((real) => (work, ms) => real(work, Math.max(ms, 1000)))(setTimeout.bind(window)))",
@@ -237,6 +244,53 @@ fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
     assert_eq!(refused[0]["amount"], 3_000_000, "the restart has paid it");
     browser.await_text("#refused", "Not sent 3");
     market.await_balance(&market.shop, 49_000_000);
+}
+
+/// Cancels a waiting order on a page that cannot reach the server, and closes the page.
+fn cancel_in_vain(is_the_pages: bool, is_restarted: bool) {
+    let mut market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    if is_the_pages {
+        send(&browser, &market.customer, "3");
+    } else {
+        order_as_a_program(&market);
+    }
+    browser.await_text("#orders button", "Cancel");
+    proxy.lead_to(None);
+    browser.click("#orders button");
+    browser.await_text("#order-result", "has not reached the wallet");
+    browser.replace_tab();
+    if is_restarted {
+        market.reopen_shop(None, |_| {});
+    }
+    market.strike_three(FaultKind::Resume);
+    let lists = || market.shop.full.get("/v1/payments").unwrap();
+    market.wait_until("the order ends", || lists()["count"] == 0);
+    assert_eq!(lists()["refused"][0]["amount"], 3_000_000, "it is paid in spite of Cancel");
+    market.await_balance(&market.shop, 50_000_000);
+    browser.unlock(&market.shop.full);
+    browser.await_text("#refused", "Not sent 3");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_restarted_server_does_not_pay_the_pages_order_whose_cancel_never_reaches_it() {
+    cancel_in_vain(true, true);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "it is paid in spite of Cancel")] // Known bug: reload-strands-a-kept-cancel
+fn nor_a_programs_order() {
+    cancel_in_vain(false, true);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "it is paid in spite of Cancel")] // Known bug: reload-strands-a-kept-cancel
+fn nor_does_a_running_server_that_the_page_cannot_reach() {
+    cancel_in_vain(true, false);
 }
 
 #[test]

@@ -75,12 +75,11 @@ fn a_form_that_found_no_server_asks_about_the_order_that_was_paid_meanwhile() {
         }
         fill(&browser, &market, "8");
         proxy.lead_to(None);
-        market.reopen_shop(None, |market| {
-            browser.click("#pay");
-            browser.await_text("#send-result", "cannot be reached");
-            market.strike_three(FaultKind::Resume);
-        });
+        browser.click("#pay");
+        browser.await_text("#send-result", "cannot be reached");
+        market.strike_three(FaultKind::Resume);
         market.await_balance(&market.shop, 42_000_000);
+        market.reopen_shop(None, |_| {});
         proxy.lead_to(Some(&market.shop.full));
         browser.await_text("#history", "Sent −8");
         assert_asks(&browser, &market, "#pay");
