@@ -20,7 +20,7 @@ const meanings = new WeakMap();
  */
 let run = null;
 
-/** @param {PointerEvent} event */
+/** @param {MouseEvent} event */
 const isInRun = ({ clientX, clientY }) => run !== null && Math.hypot(clientX - run.x, clientY - run.y) <= STRAY_PX;
 
 /** @type {(x: number, y: number) => string | undefined} */
@@ -50,10 +50,10 @@ function noteTap(event) {
 export function onTap(button, meaning, action) {
   const means = () => JSON.stringify(meaning());
   meanings.set(button, means);
-  button.addEventListener("click", ({ detail }) => {
-    if (detail > 1) return;
-    // A key has no spot, and works the button that has the focus.
-    if (detail === 0 || !run || run.met.includes(means())) action();
+  button.addEventListener("click", (event) => {
+    if (event.detail > 1) return;
+    // A key or a screen reader has no spot, and works the button that has the focus.
+    if (event.detail === 0 || !isInRun(event) || run?.met.includes(means())) action();
     else element("moved").textContent = MOVED;
   });
 }
@@ -62,4 +62,6 @@ const EARLY = { capture: true, passive: true };
 addEventListener("pointerdown", noteTap, EARLY);
 addEventListener("pointermove", (event) => run && !event.buttons && !isInRun(event) && endRun(), EARLY);
 // A finger that begins to scroll is cancelled. The page's own jumps cause none of these.
-for (const kind of ["pointercancel", "wheel", "keydown", "beforeinput"]) addEventListener(kind, endRun, EARLY);
+for (const kind of ["pointercancel", "wheel"]) addEventListener(kind, endRun, EARLY);
+// A phone's keyboard may end its word by itself, as a tap takes the focus away.
+addEventListener("keydown", ({ key, isComposing }) => key !== "Unidentified" && !isComposing && endRun(), EARLY);
