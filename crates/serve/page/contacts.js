@@ -8,6 +8,8 @@ import { onTap } from "./taps.js";
 
 /** Each look asks the network. */
 const LOOK_GAP_MS = 5000;
+/** The wallet gives the network 2 seconds for each, which a slow link may miss. */
+const MOST_LOOKS = 8;
 const MOST_SHOWN_NAMES = 8;
 const UNCONFIRMED = "The wallet has not confirmed this list yet. Contacts may be missing, or have changed.";
 
@@ -133,9 +135,12 @@ export async function confirmChosen(to) {
   const meant = chosen;
   if (contacts.some(({ name }) => name.toLowerCase() === to.trim().toLowerCase())) throw new Error("That is a contact's name. Press Pay beside it, under Contacts.");
   if (meant?.address !== to) return;
-  const { contacts: current, complete } = await load();
-  if (!complete) throw new Error("The wallet cannot confirm that nobody has changed this contact. Try again, or paste the address.");
-  if (!current.some((it) => isSame(it, meant))) throw new Error("This contact has been removed, or has another address now.");
+  for (let looks = 0; looks < MOST_LOOKS; looks++) {
+    const list = await load();
+    if (!list.contacts.some((it) => isSame(it, meant))) throw new Error("This contact has been removed, or has another address now.");
+    if (list.complete) return;
+  }
+  throw new Error("The wallet cannot confirm that nobody has changed this contact. Try again, or paste the address.");
 }
 
 /** @param {() => Promise<string>} work It gives what there is to say. */
