@@ -214,7 +214,8 @@ fn a_statement_is_saved_with_its_balances_and_a_backward_period_is_refused() {
     save("2021-01-02", "2021-01-01");
     browser.await_text("#statement-result", "is after the last");
     save("2021-01-01", "2999-01-01");
-    let file = downloads.path().join("history_2021-01-01_2999-01-01.csv");
+    browser.await_text("#statement-result", "Saved, but payments may be missing");
+    let file = downloads.path().join("history_2021-01-01_2999-01-01_incomplete.csv");
     let read = || std::fs::read_to_string(&file).unwrap_or_default();
     market.wait_until("the file is saved", || read().contains(",closing,"));
     assert!(read().contains(",opening,0,") && read().contains(",float,"), "{}", read());
