@@ -103,6 +103,7 @@ impl Story {
         let note = Box::new(Note([1; NOTE_BYTES]));
         self.add(Record::Parked { address_number: 1, note, since_unix_ms: 4 });
         self.add(Record::Dropped(tweak));
+        self.add(Record::Closed { days: 1 });
     }
 
     fn change(&mut self, payout: &Name, drops: &[u32], amounts: &[u64]) {
