@@ -16,7 +16,7 @@ pub async fn complete(
     let balance = match (query.from, query.to) {
         (_, Some(to)) => return wallet.close_period(to.last_ms(), patience).await,
         // A closing balance has no room for the date of a pass.
-        (Some(_), None) => wallet.checked_balance(patience).await,
+        (Some(_), None) => wallet.checked_balance(wallet.on_this_link(patience)).await,
         (None, None) => wallet.recent_balance(patience).await,
     };
     let lack = if balance.has_stalled_records { Incomplete::Stalled } else { Incomplete::Behind };

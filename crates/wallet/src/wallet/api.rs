@@ -459,6 +459,9 @@ forward! {
     /// [says](Balance::coins_checked_unix_ms) when it last did. It keeps asking in the background, after 256 a second.
     pub async fn recent_balance(&self, patience: Duration) -> Balance;
 
+    /// A brief `patience`, stretched for a link on which no look would fit into it.
+    pub fn on_this_link(&self, patience: Duration) -> Duration;
+
     /// Closes the day of `last_ms` in the log, if that has ended and this copy is up to date. `None` says that the history
     /// has all entries up to that time: every copy will have the same, with the same dates, for good.
     pub async fn close_period(&self, last_ms: u64, patience: Duration) -> Result<Option<Incomplete>, WalletError>;

@@ -199,7 +199,7 @@ impl Watching {
     }
 
     /// A brief `patience`, stretched for a link on which no look would fit into it.
-    pub(super) fn on_this_link(&self, patience: Duration) -> Duration {
+    pub fn on_this_link(&self, patience: Duration) -> Duration {
         let needed = self.client().round_trip() * ROUND_TRIPS_OF_A_LOOK;
         needed.clamp(patience, patience.saturating_mul(MAX_PATIENCES))
     }

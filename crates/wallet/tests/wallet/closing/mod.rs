@@ -109,6 +109,8 @@ fn closing(town: &mut Town, copy: &Holder, day: u64) -> Result<i64, Incomplete> 
 fn an_order_that_waits_over_midnight_is_dated_after_the_close_that_overtook_it() {
     let (mut town, till, payer) = scene(1, &[1000]);
     let accountant = copy(&mut town, Role::Seed);
+    // By this clock the order is of the closed day, even if it is planned anew.
+    let till = with_clock(&mut town, &till, Clock::Wall(|| WALL_MS.get() - 2 * HOUR_MS));
     town.send(&till, plain(&payer, 1)).unwrap();
     let outage = drop_requests(&mut town, &till, |_| true);
     let sending = town.start(&till, plain(&payer, 5));
@@ -119,7 +121,7 @@ fn an_order_that_waits_over_midnight_is_dated_after_the_close_that_overtook_it()
     town.world.lift(outage);
     town.world.finish(sending).unwrap();
     set_clocks(102, 1);
-    for copy in [&till, &accountant] {
+    for copy in [&accountant, &till] {
         town.sync(copy);
         assert_eq!([100, 101].map(|day| closing(&mut town, copy, day)), [Ok(999), Ok(994)]);
     }
