@@ -43,7 +43,10 @@ pub fn note_files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
 fn files_in(folder: &Path, extension: &str) -> std::io::Result<Vec<PathBuf>> {
     let mut paths =
         fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<std::io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
+    // A Mac puts a hidden file with the same extension beside each that it copies.
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension) && !is_hidden(path));
     paths.sort();
     Ok(paths)
 }

@@ -120,7 +120,7 @@ pub mod local {
     pub use crate::journal::{JournalFolder, note_files_in, read_plan_file, signed_files_in};
     pub use crate::payouts::for_programs;
     pub use crate::plans::{check_desk, note_shown, pay_plan, with_errands};
-    pub use crate::secret::{Secret, new_seed, seed_words};
+    pub use crate::secret::{Secret, new_seed, seed_words, unwrapped};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};
     pub use crate::sweeps::{amount_under, has_found_all, sweep_as};

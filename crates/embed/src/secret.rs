@@ -30,6 +30,11 @@ const RELEASE_MARK: Range<usize> = 22..24;
 /// desk can see that. One earlier seed in 65,536 matches, and then a statement upgrades the wallet without asking.
 const SCAN_MARK: [u8; 2] = [0x08, 0x00];
 
+/// A long text that has no spaces, without the line breaks and quotation marks that it gains on its way.
+pub fn unwrapped(text: &str) -> String {
+    text.chars().filter(|it| !it.is_whitespace() && !"\"'\u{feff}“”‘’".contains(*it)).collect()
+}
+
 /// What a key file holds.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Secret {
@@ -120,7 +125,7 @@ impl Secret {
 
     /// Reads what [`Secret::view_key`] wrote.
     pub fn from_view_key(text: &str) -> Result<Secret> {
-        let text = text.trim();
+        let text = &unwrapped(text);
         let bytes = text.split_once(':').and_then(|(_, digits)| hex::decode(digits).ok());
         let parts = bytes.and_then(|it| borsh::from_slice::<(Hash, PublicKey, [u8; 4])>(&it).ok());
         let secret = parts.map(|(scan, spend, _)| match text.starts_with(NEW_VIEW_KEY_PREFIX) {
@@ -134,7 +139,7 @@ impl Secret {
 
     /// Reads a view key, or what [`Secret::desk_key`] wrote.
     pub fn from_view_or_desk_key(text: &str) -> Result<Secret> {
-        let text = text.trim().to_ascii_lowercase();
+        let text = unwrapped(text).to_ascii_lowercase();
         let Some(digits) = text.strip_prefix(DESK_KEY_PREFIX) else {
             return Self::from_view_key(&text);
         };

@@ -46,7 +46,7 @@ pub(crate) async fn pay(
     let generation = appoint(client, &owner, &name.0).await?;
 
     match send(client, wallet, secret).await {
-        Err(error @ (SendError::Insufficient { .. } | SendError::Withdrawn)) => {
+        Err(error @ (SendError::Insufficient { .. } | SendError::Withdrawn | SendError::Desk)) => {
             // This wallet has not paid and will not, so it makes way for another.
             while unless_final(client.prepare(&owner, generation + 1).await)?.is_none() {}
             Err(error.into())

@@ -81,6 +81,15 @@ impl Destination {
     }
 }
 
+/// Whether standard output is the file or the pipe at `path`.
+pub fn is_printed_to(path: &Path) -> bool {
+    let own = io::stdout().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
+    let is_same = |(one, other): (Metadata, Metadata)| {
+        (one.dev(), one.ino()) == (other.dev(), other.ino()) && !one.file_type().is_char_device()
+    };
+    own.ok().zip(fs::metadata(path).ok()).is_some_and(is_same)
+}
+
 /// `path`, and where each link on from there leads.
 fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
     let next = |link: &PathBuf| Some(folder_of(link).join(link.read_link().ok()?));

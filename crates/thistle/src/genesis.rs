@@ -40,6 +40,9 @@ pub struct Args {
     /// Pay the whole supply to this CSV file's `address` and `amount` columns; see `wallet genesis-address`
     #[arg(long, value_name = "FILE")]
     pay: Option<PathBuf>,
+    /// What comes before the decimals, where that file leaves it open: 1,234.5 or 1.234,5
+    #[arg(long, value_name = "MARK", value_parser = thistle_wallet_cli::decimal_mark(), requires = "pay")]
+    decimal: Option<thistle_embed::DecimalMark>,
     #[command(flatten)]
     terms: Terms,
     #[command(flatten)]
@@ -91,7 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
     check_vacant(&args.dir)?;
     let (founders, terms) = (Founders::read(&args.founders)?, &args.terms);
     if let Some(file) = &args.pay {
-        return run_with(&Grants::read(file, terms.supply)?, &founders, args);
+        return run_with(&Grants::read(file, args.decimal, terms.supply)?, &founders, args);
     }
     let mut outlooks = Vec::new();
     // The founders see the figures while they can still stop with nothing written.

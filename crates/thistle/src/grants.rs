@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use thistle_crypto::Hash;
 use thistle_daemon::Founding;
+use thistle_embed::DecimalMark;
 use thistle_money::{Amount, Delivery, PublicKeys};
 use thistle_overlay::Peer;
 use thistle_program::files::{Readers, replace};
@@ -23,9 +24,9 @@ pub struct Grants(Vec<(PublicKeys, Amount)>);
 
 impl Grants {
     /// The rows must add up to the `supply`, which also shows a file that was cut short.
-    pub fn read(path: &Path, supply: Amount) -> Result<Self> {
+    pub fn read(path: &Path, decimal: Option<DecimalMark>, supply: Amount) -> Result<Self> {
         let read = || {
-            let sheet = read_sheet(path, UNBORN_NETWORK, None)?;
+            let sheet = read_sheet(path, UNBORN_NETWORK, decimal)?;
             let rows = sheet.rows();
             ensure!(rows.len() <= MAX_GRANTS, "it has over {MAX_GRANTS} rows");
             let total = Amount(rows.iter().map(|row| row.amount.0).sum());

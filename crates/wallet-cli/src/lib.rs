@@ -36,7 +36,7 @@ use thistle_program::output::Format;
 use crate::failure::of_payment;
 pub use crate::failure::{exit_with, exit_with_usage};
 pub use crate::passphrase::{choose_passphrase, passphrase_from_environment};
-pub use crate::payout::read_sheet;
+pub use crate::payout::{decimal_mark, read_sheet};
 pub use crate::session::Session;
 pub use crate::setup::{create_funded, how_to_see_words};
 pub use crate::sign::UNBORN_NETWORK;

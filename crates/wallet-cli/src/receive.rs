@@ -4,13 +4,13 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note, NoteError};
-use thistle_program::output::Format;
+use thistle_program::output::{Format, notice};
 use thistle_teller::failure::Code;
 use thistle_wallet::{
     Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError,
@@ -154,7 +154,7 @@ pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result
         import_file(&session, file).with_context(|| format!("cannot use {}", file.display()))?;
         return collect(&mut session, &args.patience, format);
     }
-    let text = args.note.as_deref().unwrap_or_default().trim();
+    let text = &thistle_embed::local::unwrapped(args.note.as_deref().unwrap_or_default());
     let (note, mut session) = if text.starts_with("thistleproof") {
         let (proof, mut session) = (text.parse::<PaymentProof>()?, open()?);
         let client = session.client();
@@ -175,30 +175,43 @@ pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result
     collect(&mut session, &args.patience, format)
 }
 
-/// Visits the notes of a file that has one on each line.
-pub fn read_notes(path: &Path, mut visit: impl FnMut(Note) -> Result<()>) -> Result<()> {
-    let mut file = BufReader::new(File::open(path)?);
+/// Visits the notes of a file that has one on each line. If some lines hold none, it gives an error that names them.
+pub fn read_notes(
+    path: &Path,
+    mut visit: impl FnMut(Note) -> Result<()>,
+) -> Result<Option<anyhow::Error>> {
+    let (mut file, mut first, mut count) = (BufReader::new(File::open(path)?), None, 0_u64);
     for number in 1u64.. {
-        let mut line = String::new();
-        if file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
-            break;
+        let mut line = Vec::new();
+        match file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64 {
+            0 => break,
+            length => ensure!(length < MAX_LINE_BYTES, "line {number} is far too long for a note"),
         }
+        let line = String::from_utf8_lossy(&line);
         let line = line.trim_start_matches('\u{feff}').trim();
-        if !line.is_empty() {
-            let note = line.parse().map_err(anyhow::Error::from);
-            note.and_then(&mut visit).with_context(|| format!("line {number}"))?;
+        match line.parse::<Note>() {
+            Ok(note) => visit(note).with_context(|| format!("line {number}"))?,
+            Err(_) if line.is_empty() => {}
+            Err(error) => (first, count) = (first.or(Some((number, error))), count + 1),
         }
     }
-    Ok(())
+    Ok(first.map(|(number, error)| match count {
+        1 => anyhow!("line {number}: {error}"),
+        _ => anyhow!("line {number} and {} others: {error}", count - 1),
+    }))
 }
 
 fn import_file(session: &Session, path: &Path) -> Result<()> {
     let mut has_any = false;
-    read_notes(path, |note| match session.wallet.import(&note) {
+    let damage = read_notes(path, |note| match session.wallet.import(&note) {
         Err(WalletError::Note(NoteError::NotOurs)) => Ok(()),
         imported => Ok(imported.map(|()| has_any = true)?),
     })?;
-    ensure!(has_any, "none of its notes is for this wallet");
+    match damage {
+        Some(damage) if has_any => notice!("Left out, although it may be this wallet's: {damage}."),
+        Some(damage) => return Err(damage.context("none of its whole notes is for this wallet")),
+        None => ensure!(has_any, "none of its notes is for this wallet"),
+    }
     Ok(())
 }
 

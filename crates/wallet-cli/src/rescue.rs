@@ -47,6 +47,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
             notes.push(note);
             Ok(())
         });
+        let read = read.and_then(|damage| damage.map_or(Ok(()), Err));
         read.with_context(|| format!("nothing was changed: cannot use {}", path.display()))?;
     }
     match args.stolen_desk {

@@ -12,7 +12,7 @@ use thistle_embed::local::{
 use thistle_embed::{PlanFile, PlanName, Review, Signed, Signer};
 use thistle_money::NetworkId;
 use thistle_money::text::harmless;
-use thistle_program::destination::Destination;
+use thistle_program::destination::{Destination, is_printed_to};
 use thistle_program::files::Readers;
 use thistle_program::output::{Format, notice};
 use thistle_sheets::inert;
@@ -79,7 +79,12 @@ pub(crate) fn destination(
         let places = [Some(&*path), path.parent()].into_iter().flatten();
         let is_ours = places.flat_map(Path::canonicalize).any(|it| it.starts_with(&folder));
         ensure!(!is_ours, "it is in the wallet's own folder");
-        Destination::check(&path, inputs)
+        let destination = Destination::check(&path, inputs)?;
+        ensure!(
+            !is_printed_to(&path),
+            "the command's report goes there too; name a file, or /dev/fd/3"
+        );
+        Ok(destination)
     };
     check().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -211,15 +216,18 @@ pub fn journal(directory: &Directory, args: &JournalArgs, format: Format) -> Res
         }
         note_files.extend(notes);
     }
+    let mut failure = None;
     for path in note_files {
         let mut notes = Vec::new();
         let read = read_notes(&path, |note| {
             notes.push(note);
             Ok(())
         });
-        read.with_context(|| format!("the plans are restored, but {} is not", path.display()))?;
         signer.remember_notes(&notes)?;
+        let what = format!("all else is restored, but not all of {}", path.display());
+        failure = failure.or(read.unwrap_or_else(Some).map(|it| it.context(what)));
     }
+    failure.map_or(Ok(()), Err)?;
     let (plans, mut text) = (signer.journal()?, String::new());
     for entry in &plans {
         writeln!(text, "{}  {}", entry.plan, entry.summary)?;

@@ -81,6 +81,10 @@ impl Purchase {
     pub fn open_wallet(&self) -> Result<Session> {
         let session = Session::open(&self.wallet)?;
         session.ensure_can_pay()?;
+        anyhow::ensure!(
+            !session.wallet.is_desk(),
+            "a desk cannot buy a seat; name a wallet with its seed"
+        );
         Ok(session)
     }
 }

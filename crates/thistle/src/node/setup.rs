@@ -75,6 +75,10 @@ pub struct FoundArgs {
 }
 
 pub fn init(directory: &Path, settings: &Settings, format: Format) -> Result<()> {
+    anyhow::ensure!(
+        settings.place.payout_address.is_none(),
+        "an address names its network, which does not exist yet. Once it runs, set `payout_address` in node.toml"
+    );
     settings.config().read_providers()?;
     let peer = NodeDirectory::create(directory, &settings.config())?.peer();
     let entry = Founders::new(vec![peer]);

@@ -16,6 +16,12 @@ pub fn run_on(folder: &Folder, line: &str, input: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// As a mail program leaves it.
+fn wrapped(text: &str) -> String {
+    let lines = text.trim().as_bytes().chunks(72).map(String::from_utf8_lossy);
+    format!("\"{}\"", Vec::from_iter(lines).join("\r\n"))
+}
+
 #[test]
 fn genesis_pays_a_file_of_addresses_and_makes_no_seed() {
     let folder = Folder::new();
@@ -27,6 +33,10 @@ fn genesis_pays_a_file_of_addresses_and_makes_no_seed() {
         made["address"].as_str().unwrap().to_owned()
     });
     assert_eq!(run_on(&folder, "wallet genesis-address", "ada.words").trim(), ada);
+    folder.refuses(
+        &format!("node init --dir paid --listen 127.0.0.1:7400 --payout-address {ada}"),
+        "does not exist yet",
+    );
     for (rows, cause) in [
         (format!("{ada},4000\n"), "add up to 4000 tokens, but --supply is 5000"),
         (format!("{ada},4000\n{},1000\n", &bob[..100]), "mistyped"),
@@ -35,8 +45,9 @@ fn genesis_pays_a_file_of_addresses_and_makes_no_seed() {
         folder.refuses(GENESIS, cause);
         assert!(!folder.path("launch").exists());
     }
-    folder.write("grants.csv", &format!("address,amount\n{ada},3000\n{bob},1000\n{ada},1000\n"));
-    let made = folder.json(GENESIS);
+    folder.write("grants.csv", &format!("address,amount\n{ada},3000\n{bob},1.000\n{ada},1000\n"));
+    folder.refuses(GENESIS, "--decimal");
+    let made = folder.json(&format!("{GENESIS} --decimal comma"));
     assert!(made["seed_words"].is_null() && !folder.path("launch/treasury").exists());
     for index in 0..7 {
         folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
@@ -54,18 +65,34 @@ fn genesis_pays_a_file_of_addresses_and_makes_no_seed() {
     folder.run(&format!("wallet --dir bob-again send {carol} 1000"));
 
     let notes = folder.read("launch/genesis-notes.txt").replace('\n', "\r\n");
-    folder.write("launch/genesis-notes.txt", &format!("\u{feff}{notes}\r\n"));
+    folder.write("launch/genesis-notes.txt", &format!("\u{feff}{notes}\r\nthistle-cut\r\n"));
 
     // Ada's seed is never online.
     run_on(&folder, &(restore("signer") + " --offline"), "ada.words");
-    folder.write("desk.key", &folder.run("wallet --dir signer desk-key"));
+    folder.write("desk.key", &wrapped(&folder.run("wallet --dir signer desk-key")));
     run_on(&folder, &format!("wallet --dir desk watch --network {NETWORK}"), "desk.key");
     for _ in 0..2 {
         assert_eq!(folder.json(&import("desk"))["spendable"], 4000 * TOKEN);
     }
+    assert!(String::from_utf8_lossy(&folder.output(&import("desk")).stderr).contains("line 5"));
+    let join = |wallet| format!("node join --dir heir --listen 127.0.0.1:7400 --wallet {wallet}");
+    folder.refuses(&join("desk"), "a desk cannot buy a seat");
+    assert!(!folder.path("heir/node.key").exists());
+    folder.refuses(
+        &format!("wallet --dir desk send {carol} 1 --unsigned /dev/stdout"),
+        "goes there too",
+    );
     folder.run(&format!("wallet --dir desk send {carol} 3500 --unsigned plan"));
     folder.run("wallet --dir signer sign plan --out signed --yes");
     folder.run("wallet --dir desk submit signed");
+    folder.write("desk/journal/._plan.signed", "Mac OS X");
+    assert_eq!(
+        folder.json("wallet --dir signer journal --restore desk/journal")["plans"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
     assert_eq!(["carol", "desk"].map(|it| folder.synced_balance(it)), [4500 * TOKEN, 500 * TOKEN]);
     assert_eq!(folder.json(&format!("audit --network {NETWORK}"))["unspent"], 5000 * TOKEN);
 }

@@ -388,3 +388,30 @@ fn a_hangup_does_not_end_a_server() {
     server.signal(Signal::TERM);
     assert!(server.end().success());
 }
+
+#[test]
+#[should_panic(expected = "the wrong date has stayed")] // Known bug: wrong-clock-outlasts-its-correction
+fn an_invoice_lasts_its_hour_although_the_clock_was_wrong_as_it_was_made() {
+    let Scene { folder, .. } = &Scene::new();
+    let at = free_address().to_string();
+    let mut command = folder.command(&format!("wallet --dir alice serve --listen {at}"));
+    command.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
+    let mut server = Process::start(command, folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    let expiry = |reference| {
+        let terms = format!(r#"{{"reference": "{reference}", "amount": 1, "expires_in_s": 3600}}"#);
+        let request = format!(
+            "POST /v1/invoices HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer {}\r\n\
+             Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{terms}",
+            folder.read("alice/shop/full.token").trim(),
+            terms.len()
+        );
+        let answer = crate::operator::http(&at, request.as_bytes());
+        let bill: serde_json::Value = answer.split_once("\r\n\r\n").unwrap().1.parse().unwrap();
+        bill["expires_unix_ms"].as_u64().unwrap()
+    };
+    folder.write("jump", "");
+    expiry("early");
+    fs::remove_file(folder.path("jump")).unwrap();
+    assert!(expiry("early") <= expiry("late") + 60_000, "the wrong date has stayed");
+}

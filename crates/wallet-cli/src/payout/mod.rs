@@ -85,7 +85,8 @@ pub struct Args {
     patience: Patience,
 }
 
-fn decimal_mark() -> impl TypedValueParser<Value = DecimalMark> {
+/// Reads the value of `--decimal`.
+pub fn decimal_mark() -> impl TypedValueParser<Value = DecimalMark> {
     let mark = |name| if name == "point" { DecimalMark::Point } else { DecimalMark::Comma };
     PossibleValuesParser::new(["point", "comma"]).map(mark)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use thistle_books::WalletError;
 use thistle_money::OneTimeKey;
+use thistle_protocol::Time;
 
 use super::Watching;
 use super::search::Search;
@@ -28,8 +29,9 @@ const HURRIED_LOT_COINS: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct Passes {
-    /// Every coin that the wallet had at this date has been asked after since.
-    checked_unix_ms: Cell<Option<u64>>,
+    /// Every coin that the wallet had at this time and date has been asked after since. A clock may be set back, so
+    /// the time says which pass is later.
+    checked: Cell<Option<(Time, u64)>>,
     /// How often frozen coins, which no pass asks after, may have become spendable.
     reopenings: Cell<u64>,
     /// It began with the last look for coins that has ended well.
@@ -41,7 +43,7 @@ pub(crate) struct Passes {
 /// The beginning of a pass, or of any other reading of the log that questions after all coins follow.
 #[derive(Clone, Copy)]
 pub(super) struct Pass {
-    unix_ms: u64,
+    began: (Time, u64),
     reopenings: u64,
 }
 
@@ -51,25 +53,25 @@ impl Watching {
     }
 
     pub(super) fn begin_pass(&self) -> Pass {
-        Pass { unix_ms: self.unix_ms(), reopenings: self.passes.reopenings.get() }
+        Pass { began: (self.now(), self.unix_ms()), reopenings: self.passes.reopenings.get() }
     }
 
     /// Every coin has had an answer.
     pub(super) fn end_pass(&self, pass: Pass) {
         if pass.reopenings == self.passes.reopenings.get() {
-            self.passes.checked_unix_ms.update(|it| it.max(Some(pass.unix_ms)));
+            self.passes.checked.update(|it| it.max(Some(pass.began)));
             self.signal.notify_all();
         }
     }
 
     pub(super) fn forget_passes(&self) {
         self.passes.reopenings.update(|count| count + 1);
-        self.passes.checked_unix_ms.set(None);
+        self.passes.checked.set(None);
         self.signal.notify_all();
     }
 
     pub(super) fn last_pass(&self) -> Option<u64> {
-        self.passes.checked_unix_ms.get()
+        self.passes.checked.get().map(|(_, unix_ms)| unix_ms)
     }
 
     /// The date of the last pass, once there has been one.

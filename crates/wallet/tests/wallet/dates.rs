@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use thistle_protocol::Request;
 use thistle_store::MemoryStore;
-use thistle_wallet::{Clock, Config};
+use thistle_wallet::{Clock, Config, Payment, Wallet};
 use thistle_world::Verdict;
 
-use crate::town::{Holder, Town, plain};
+use crate::completeness::look;
+use crate::many_coins::recent;
+use crate::town::{Holder, Town, plain, recipient};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -168,4 +170,25 @@ fn that_order_does_not_hold_up_a_sync_of_more_notes_than_it_tries_at_once() {
     let has_most =
         town.world.run_until(Duration::from_secs(15), |_| shop.wallet.entries_made() > 5000);
     assert!(has_most, "they wait in line");
+}
+
+#[test]
+fn the_date_of_a_check_of_the_coins_follows_a_clock_that_is_set_right() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let recipients = vec![recipient(shop.wallet.address(), 1, ""); 300];
+    town.send(&payer, Payment { id: None, recipients }).unwrap();
+    let (id, view) = (town.world.add_client(), shop.wallet.view_keys().clone());
+    let config =
+        Config { clock: Clock::Wall(|| WALL_MS.get()), restoring: true, ..Config::default() };
+    let (client, disk) = (town.world.client(id), MemoryStore::new());
+    let wallet =
+        Wallet::open_watch_only(client, Box::new(disk.clone()), view, true, config).unwrap();
+    let watcher = Holder { id, name: 2, wallet, disk };
+    town.serve(&watcher);
+    for day in [101, 100] {
+        WALL_MS.set(day * DAY_MS);
+        assert!(look(&mut town, &watcher).complete);
+        assert_eq!(recent(&mut town, &watcher).coins_checked_unix_ms, Some(day * DAY_MS));
+    }
 }
