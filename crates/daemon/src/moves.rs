@@ -47,6 +47,7 @@ impl NodeDirectory {
     /// Voids the store that this one was copied from, if it is in reach. Returns false if that may still
     /// pass for the newest. The node must be stopped.
     pub fn void_original(&self) -> Result<bool, DaemonError> {
+        self.check_disk()?;
         let (store, open) = (self.store_path(), self.lock_store()?);
         // An original that cannot be written, such as another user's, is out of reach.
         Ok(!self.is_copy(&open)?

@@ -747,6 +747,16 @@ mod tests {
     }
 
     #[test]
+    fn padded_amounts_and_dates_are_no_sign_of_that() {
+        for text in [
+            "address,name,amount,memo\n@,Ada, 12.50 ,1001\n@,Bo, 12.50 ,1002\n",
+            "address;name;surname;amount;memo\n@;Ada;King;12.50;31.01.2027\n@;Bo;Li;12.50;31.01.2027\n",
+        ] {
+            assert_eq!(rows(fill(text).as_bytes()), Ok(vec![(2, 12_500_000), (3, 12_500_000)]));
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
     fn nor_is_one_read_that_looks_just_like_a_good_file() {
         let read = rows(fill("address,name,uptime,amount,memo\n@,Acme,Inc,99.5,12\n").as_bytes());

@@ -70,13 +70,17 @@ impl Shifts {
     }
 }
 
-/// Whether a cell after `first` and up to `last` begins with a space, as the rest of `Acme, Inc` does.
+/// Whether a cell after `first` and up to `last` begins with a space, as the rest of `Acme, Inc` does. A spreadsheet
+/// pads at both ends.
 fn reads_on(row: &Record, first: usize, last: usize) -> bool {
-    let is_spaced = |column| row.get(column).is_some_and(|it| it.starts_with(' '));
+    let is_spaced =
+        |column| row.get(column).is_some_and(|it| it.starts_with(' ') && !it.ends_with(' '));
     (first + 1..=last).any(|it| is_spaced(it) && !is_spaced(it - 1) && !row.cell(it).is_empty())
 }
 
 fn is_number(cell: &str) -> bool {
-    cell.contains(|it: char| it.is_ascii_digit())
+    let is_date = matches!(Vec::from_iter(cell.split('.'))[..], [_, month, _] if month.len() < 3);
+    !is_date
+        && cell.contains(|it: char| it.is_ascii_digit())
         && cell.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it))
 }

@@ -123,9 +123,10 @@ pub fn run(directory: &Directory, args: &Args, format: Format) -> Result<()> {
         Given::File(file) => file.into_plan(),
         Given::Name(name) => signer.signed(name)?.plan().clone(),
     };
+    let untold = unsigned_sends(directory, &signer)?;
     let proposal = signer.propose(plan).context("nothing was signed")?;
     let review = proposal.review();
-    refuse_untold_twin(directory, &review).context("nothing was signed")?;
+    refuse_untold_twin(untold, &review).context("nothing was signed")?;
     if let Some(rows) = rows {
         write_rows(&review, &rows)
             .context("nothing was signed, since the rows cannot be written")?;
@@ -153,9 +154,19 @@ pub fn run(directory: &Directory, args: &Args, format: Format) -> Result<()> {
     format.print_after("the plan is signed", &review, text)
 }
 
+/// The sends that were begun in this folder, but for those whose ids a signed plan has taken over.
+fn unsigned_sends(directory: &Directory, signer: &Signer) -> Result<Vec<Untold>> {
+    let mut untold = Untold::in_folder(directory.path())?;
+    if !untold.is_empty() {
+        let signed = signer.journal()?;
+        untold.retain(|send| signed.iter().all(|plan| plan.summary.id != send.id));
+    }
+    Ok(untold)
+}
+
 /// Such a send goes on once this folder is online, and would pay beside the plan.
-fn refuse_untold_twin(directory: &Directory, review: &Review) -> Result<()> {
-    for Untold { id, address, amount, .. } in Untold::in_folder(directory.path())? {
+fn refuse_untold_twin(untold: Vec<Untold>, review: &Review) -> Result<()> {
+    for Untold { id, address, amount, .. } in untold {
         let is_twin = review.payments.iter().any(|it| (it.address, it.amount) == (address, amount));
         ensure!(
             !is_twin || review.repeated || id == review.summary.id,

@@ -198,6 +198,14 @@ impl Gate for Allowance {
             for due in dues {
                 // No request can change what such an id pays, so its repeats are free for ever.
                 if !wallet.is_id_taken(&due.id)? && wallet.receipt(&due.id)?.is_none() {
+                    // A charge would make the order this token's to cancel.
+                    if matches!(wallet.order(&due.id)?, OrderState::UnderWay(_))
+                        && !self.covers(&due.id, 1)
+                    {
+                        return Err(Error::Barred(
+                            "another token's payment waits under this id".into(),
+                        ));
+                    }
                     open.push(due);
                 }
             }

@@ -95,9 +95,9 @@ fn a_store_on_a_file_system_that_would_hide_a_restore_neither_serves_nor_vouches
     found(&folder, 7);
     start(&folder, "n0").wait_for_line("started");
     fs::create_dir(folder.path("ram")).unwrap();
-    for action in ["run", "moving"] {
+    for action in ["run", "moving", "moved --yes"] {
         // There a file has neither a birth time nor a handle.
-        let script = r#"mount -t ramfs none ram && cp -a n0 ram && exec timeout 60 "$0" node "$1" --dir ram/n0"#;
+        let script = r#"mount -t ramfs none ram && cp -a n0 ram && exec timeout 60 "$0" node $1 --dir ram/n0"#;
         let mut command = Command::new("unshare");
         command.args([
             "--map-root-user",

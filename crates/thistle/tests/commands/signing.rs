@@ -585,6 +585,14 @@ fn a_send_at_a_signer_with_no_network_is_not_paid_beside_a_trip() {
     slip(6);
     treasury.at_desk(&format!("send {bob} 6 --unsigned plan"));
     treasury.signer_refuses("sign plan --yes", "was begun in this folder");
+    let (_, advice) = treasury.try_signer("sign plan --yes --out refused");
+    for id in [advice.split('"').nth(1).unwrap(), "next-month"] {
+        treasury.at_desk(&format!("send {bob} 6 --id {id} --unsigned plan"));
+        treasury.sign("plan");
+        treasury.at_desk("submit plan.signed");
+    }
+    folder.run("wallet --dir signer sync");
+    assert_eq!(folder.synced_balance("bob"), 17 * TOKEN);
 }
 
 #[test]

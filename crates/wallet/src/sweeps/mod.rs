@@ -64,13 +64,16 @@ impl Sweeps {
         let mut claims = self.orders.claims()?;
         claims.extend(drafts.iter().flat_map(|it| &it.recipients).map(|it| it.amount.0));
         if leaving == Leaving::PaymentsAndPayouts {
-            let pool = self.dispatcher.pool();
-            let orders = pool.proposals().flat_map(|it| &it.built.plan.orders);
-            let proposed = orders.filter(|it| it.id.as_deref().is_some_and(is_batch));
-            let proposed = proposed.map(Order::total).sum();
-            claims.push(self.payouts.owed_by_payouts()?.0.saturating_sub(proposed));
+            claims.push(self.owed_by_payouts()?);
         }
         Ok(claims.into_iter().fold(0, u64::saturating_add))
+    }
+
+    fn owed_by_payouts(&self) -> Result<u64> {
+        let pool = self.dispatcher.pool();
+        let orders = pool.proposals().flat_map(|it| &it.built.plan.orders);
+        let proposed = orders.filter(|it| it.id.as_deref().is_some_and(is_batch));
+        Ok(self.payouts.owed_by_payouts()?.0.saturating_sub(proposed.map(Order::total).sum()))
     }
 
     pub async fn next_sweep(&self, sweep: Sweep) -> Result<Option<(String, Amount)>> {
@@ -87,12 +90,19 @@ impl Sweeps {
         Ok((free > sweep.keep).then(|| (id, Amount(free.0 - sweep.keep.0))))
     }
 
-    /// Whether the id is a sweep's, and others have since been promised some of its money. The funds still have `units` of it.
+    /// Whether the id's order is for all, and others have since been promised some of its money. The funds still have
+    /// `units` of it. Only a sweep gives way to payments too, which came later.
     pub fn is_sweep_outgrown(&self, id: &str, units: u64) -> Result<bool> {
-        let is_move = self.moving.borrow().as_deref() == Some(id);
-        let leaving = if is_move { Leaving::Payments } else { Leaving::PaymentsAndPayouts };
-        let left = || self.dispatcher.funds().0.saturating_sub(units);
-        Ok(self.orders.is_sweep(id)? && self.promised(leaving)? > left())
+        let promised = if self.moving.borrow().as_deref() == Some(id) {
+            self.promised(Leaving::Payments)?
+        } else if self.orders.is_sweep(id)? {
+            self.promised(Leaving::PaymentsAndPayouts)?
+        } else if self.read(|books| books.remark(id))?.is_some_and(|it| it.is_all) {
+            self.owed_by_payouts()?
+        } else {
+            return Ok(false);
+        };
+        Ok(promised > self.dispatcher.funds().0.saturating_sub(units))
     }
 
     fn date_of(&self, id: &str) -> Result<Option<u64>> {

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use thistle_books::payout::Batch;
-use thistle_books::{IdState, Life, Order, Refusal, SubmitError};
+use thistle_books::{IdState, Life, Order, Refusal, SubmitError, WalletError, missing};
 
 use super::{Trip, Trips};
 use crate::context::{Bar, Result, Spending};
@@ -45,7 +45,13 @@ impl Trips {
                 (Bar::RequestPaid, _) => (Refusal::RequestPaid, void),
                 (Bar::Twins(ids), _) => (Refusal::Twins(ids.clone()), SubmitError::Twins(ids)),
             };
-            if !id.is_empty() {
+            if let Some(batch) = Batch::of(id).filter(|_| error == SubmitError::Expired) {
+                // A held payout is not opened again until an amendment has replaced the request.
+                let payout = self.read(|books| books.standing_by_key(&batch.payout))?;
+                let name =
+                    payout.ok_or_else(|| missing("payouts")).map_err(WalletError::from)?.name;
+                self.payouts.cancel_by_name(name.as_str()).await?;
+            } else if !id.is_empty() {
                 self.orders.refuse_id(id, &reason).await?;
             }
             return Err(error);

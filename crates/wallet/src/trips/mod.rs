@@ -8,7 +8,7 @@ mod errands;
 use std::rc::Rc;
 
 use thistle_books::log::{Intent, Signatures, Signed};
-use thistle_books::payout::is_batch;
+use thistle_books::payout::{Batch, is_batch};
 use thistle_books::{
     Built, Conditions, Fate, IdState, Life, Plan, Remark, SubmitError, Tree, WalletError,
 };
@@ -78,6 +78,10 @@ impl Trips {
             return Err(WalletError::Unmoved.into());
         }
         let mut trip = Trip { conditions: conditions.clone(), ..self.check_trip(signed).await? };
+        let ids = trip.built.iter().flat_map(|it| it.plan.ids());
+        let rows = ids.filter_map(Batch::of).map(|it| self.read(|books| books.expiry_of(&it)));
+        let expiries = rows.collect::<Result<Vec<_>>>()?.into_iter().flatten();
+        trip.conditions.expires = expiries.chain(conditions.expires).min();
         let transactions = Vec::from_iter(trip.built.iter().map(|it| it.id()));
         let mut is_repeat = true;
         // If a record is withdrawn or does not count, the next round finds out why.

@@ -126,6 +126,17 @@ fn a_sweep_gives_way_to_a_payout_that_is_opened_after_its_count_but_a_move_does_
 }
 
 #[test]
+fn so_does_a_payment_of_all_under_its_callers_id() {
+    let (mut town, [till, office, cold]) = scene(1, 7);
+    let wages = rows([(cold.wallet.address(), 1200, "wages".to_owned())]);
+    book(&mut town, &office, &wages, "march", Aim::Pay).unwrap();
+    for (id, units, is_paid) in [("monday", 3500, false), ("tuesday", 2800, true)] {
+        let paying = start(&mut town, &till, &cold, (id.to_owned(), units));
+        assert_eq!(town.world.finish(paying).is_ok(), is_paid);
+    }
+}
+
+#[test]
 fn cancelled_ids_do_not_end_the_sweeps() {
     let (mut town, [till, _, cold]) = scene(1, 7);
     let numbers = (0..63).flat_map(|bit| [1_u64 << bit, (1 << 62) - (1 << bit)]);

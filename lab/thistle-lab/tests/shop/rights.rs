@@ -133,12 +133,12 @@ fn a_limited_token_stops_no_payout_sweep_or_payment_of_another() {
     market.await_balance(&market.customer, FORTUNE - 5);
     market.strike_three(FaultKind::Pause);
     thread::scope(|scope| {
-        scope.spawn(|| pay(full, "wages", to, 1000));
+        scope.spawn(|| pay(full, "wages", to, 50));
         market.wait_until("it waits", || clerk.get("/v1/payments").unwrap()["count"] == 1);
-        scope.spawn(|| assert_ne!(pay(clerk, "wages", to, 1), 200));
-        market.wait_until("the token is charged for the id", || left(clerk) == 99);
+        assert_eq!([1, 50].map(|tokens| pay(clerk, "wages", to, tokens)), [403; 2]);
+        assert_eq!(left(clerk), 100);
         refuses("/v1/payment/cancel?id=wages", json!({}));
         market.strike_three(FaultKind::Resume);
     });
-    market.await_balance(&market.shop, 1005);
+    market.await_balance(&market.shop, 55);
 }

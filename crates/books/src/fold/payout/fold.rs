@@ -186,6 +186,13 @@ impl Books {
         Ok(items.into_iter().filter_map(|it| Some(it.terms?.line())).collect())
     }
 
+    /// When the first of the batch's requests expires, in seconds since 1970.
+    pub fn expiry_of(&self, batch: &Batch) -> Result<Option<u64>, StoreError> {
+        let Some(payout) = self.standing_by_key(&batch.payout)? else { return Ok(None) };
+        let items = self.items_in(payout.number, batch.items.clone())?;
+        Ok(items.into_iter().filter_map(|it| it.terms?.request?.expires).min())
+    }
+
     /// Whether these orders may be in one intent, given that each one's id is admitted.
     pub(crate) fn admits_together(&self, orders: &[Order]) -> Result<bool, StoreError> {
         let mut batches = Vec::new();

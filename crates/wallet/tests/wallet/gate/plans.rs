@@ -88,6 +88,20 @@ fn a_plan_of_an_expired_request_is_void_even_at_a_desk_whose_clock_is_slow() {
 }
 
 #[test]
+fn so_is_a_payouts_plan_with_such_a_row_and_the_payout_is_held() {
+    let mut firm = Firm::new(1, 7);
+    let (mut rows, expires) = (row(firm.payee(1), "late"), firm.in_seconds(60));
+    rows[0].request =
+        Some(thistle_wallet::payout::Request { has_amount: true, has_memo: true, expires });
+    let signed = firm.plan_payout(MARCH, &rows);
+    firm.town.world.run_for(60 * SECOND);
+    for _ in 0..2 {
+        assert_eq!(firm.submit(&signed), Err(SubmitError::Expired), "an expired request is paid");
+    }
+    assert!(firm.desk.wallet.payout(MARCH).unwrap().unwrap().is_held);
+}
+
+#[test]
 fn a_plan_that_is_wanted_beside_no_twin_is_neither_made_nor_paid_beside_one() {
     let mut firm = Firm::new(1, 7);
     let rent = bill(firm.payee(1), "rent");
