@@ -1,6 +1,6 @@
 # An acknowledged half leaves with a retiring node
 
-**Fixed, but for a crash within 5 s of the mark. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
+**Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
 
 **How it showed.** A payer burnt 30 coins, with a wide third spend of each at one member alone. A spend that only this member then took reached no other. The member retired, and the spend's rival never burnt.
 
@@ -16,11 +16,16 @@ A payment's settle follows within a round trip, so it writes nothing more. A spe
 | Option that lost | Why |
 |---|---|
 | Waive no marked spend of a leaver | Built. `a_leaver_is_released_however_many_lone_items_it_has` fails. Any payer could hold a retiring node for days. |
-| Keep every witness on disk | Built. It is a second row for every payment. |
+| Keep every witness on disk for good | Built. It is a second row for every payment. |
 | Store it unless 3 members list the mark within 2 s | This was the plan. Quiet logs are read every 6 s, so ordinary payments would have stored theirs. |
 | Put it among the kept writes | Their room is fixed, and a flood takes it. |
 
-**What is left.** The holder crashes within 2 to 5 s of its mark, before any neighbour has read its log, and the payer has used its allowance up. When the member answers, a lone write looks just like an ordinary one, so only a row for every payment closes that.
+**What that left.** The holder crashed within 2 to 5 s of its mark, before any neighbour had read its log, and the payer had used its allowance up. When the member answers, a lone write looks just like an ordinary one, so only a row for every payment closes that.
 Without its witness, the mark is a signature and a claim, and so is a liar's junk.
 
-**Tests,** in `crates/node/tests/node/junk.rs`: `a_spend_that_one_member_took_reaches_all_with_no_allowance_left` and the four after it. `a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left` is expected to fail.
+**Third fix.** Every witness is stored in the sync of its mark, and deleted in that of its settle, or with its cell. The timer, the pass over the table and the write at a stop are gone.
+
+**Cost.** For each input, at each member: one put of the whole spend, one lookup and one delete, beside the two records. There is no further sync. The store's format is the same.
+
+**Tests,** in `crates/node/tests/node/junk.rs`: `a_spend_that_one_member_took_reaches_all_with_no_allowance_left` and the five after it. The last of them, `a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left`, fails without the third fix.
+Tests that need a mark with no witness now delete that from the disk, where a restart used to lose it.

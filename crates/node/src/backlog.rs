@@ -399,7 +399,7 @@ mod tests {
     fn asker(address: &str, id: u64) -> Asker {
         let key = PublicKey(thistle_crypto::hash("key", &id).0);
         let peer = Peer { key, address: SocketAddr::new(address.parse().unwrap(), id as u16) };
-        Asker { peer, id, group: GroupId::NONE }
+        Asker { peer, id, group: GroupId::NONE, is_too_early: false }
     }
 
     fn post() -> Request {

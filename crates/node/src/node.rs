@@ -26,7 +26,7 @@ use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::{Records, claim};
 use crate::replication::Strays;
-use crate::requests::Requests;
+use crate::requests::{Requests, writes_money};
 use crate::shared::Shared;
 use crate::signatures::Signatures;
 use crate::spends::{Purpose, Spends};
@@ -61,7 +61,7 @@ pub fn found(
 /// Until its switch a node answers as the release before would.
 fn refuse_for_level(shared: &mut Shared, peer: Peer, id: u64) {
     let served = Levels { highest: shared.membership.level(), ..shared.config.membership.levels };
-    let asker = Asker { peer, id, group: GroupId::NONE };
+    let asker = Asker { peer, id, group: GroupId::NONE, is_too_early: false };
     shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
 }
 
@@ -291,9 +291,8 @@ impl Node {
         self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
-    /// Saves the neighbours' stamps and the witnesses that were waiting for a write. The last call before a clean stop.
+    /// Saves the neighbours' stamps that were waiting for a write. The last call before a clean stop.
     pub fn close(&mut self) -> std::result::Result<(), Fatal> {
-        self.guarded(self.shared.now, |node| node.shared.records.store_witnesses());
         self.shared.membership.save_all(self.shared.records.store_mut());
         self.commit()
     }
@@ -360,12 +359,13 @@ impl Node {
                 refuse_for_level(shared, from, id)
             }
             Message::Request { id, group, waited_ms, stalls, body } => {
-                let asker = Asker { peer: from, id, group };
-                if stalls.is_some() && !self.stalls.is_ready() {
+                let is_too_early = stalls.is_some() && !self.stalls.is_ready();
+                let asker = Asker { peer: from, id, group, is_too_early };
+                if is_too_early && !writes_money(&body) {
                     shared.refuse(&asker, GroupId::NONE, Refusal::NotSealed);
                     return Ok(());
                 }
-                if let Some(digest) = stalls {
+                if let Some(digest) = stalls.filter(|_| !is_too_early) {
                     self.stalls.correct(shared, from, id, digest);
                 }
                 let waited = Duration::from_millis(waited_ms.into());
@@ -538,7 +538,6 @@ impl Node {
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
-        self.shared.records.tend_witnesses(now)?;
         self.strays.offer(&mut self.shared)?;
         self.tombstones.tick(&mut self.shared);
         self.shared.membership.set_stalled(self.stalls.awaits_any(now));

@@ -19,6 +19,8 @@ pub(crate) struct Asker {
     pub id: u64,
     /// The group that it believes in, or was last told of.
     pub group: GroupId,
+    /// It asked before this node could serve it. Its spend is taken, but not acknowledged.
+    pub is_too_early: bool,
 }
 
 impl Asker {

@@ -209,6 +209,7 @@ impl Requests {
                     is_member: is_live && !shared.records.is_retiring(),
                 }
             }
+            _ if writes_money(request) => return Ok(Some(arrival)),
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
             Request::RosterSum => Reply::RosterSum(shared.membership.roster_sum()),
@@ -236,7 +237,8 @@ impl Requests {
                 reply
             }
             Request::News(after) => {
-                let (reply, read) = scan::news(shared, *after)?;
+                let working = self.roster_check.working_cells(shared);
+                let (reply, read) = scan::news(shared, working, *after)?;
                 self.strangers.charge(shared.now, read);
                 reply
             }
@@ -299,16 +301,19 @@ impl Requests {
         let (is_write, bytes) = (matches!(request, Request::Write { .. }), size(request));
         let is_kept = match (is_write, shared.is_member(address)) {
             (true, true) => true,
-            // Its sender takes this node for a member, and may be right.
-            (true, false) => asker.group != GroupId::NONE,
+            // Its sender takes this node for a member, and may be right. A node that is starting cannot tell.
+            (true, false) => asker.group != GroupId::NONE || shared.handover.is_none(),
             (false, is_member) => is_member && self.held_bytes + bytes <= MAX_HELD_BYTES,
         };
         // Silence for minutes would fill the asker's window here, and hold up this node's other cells.
-        if !is_kept
-            || shared.cells_in_chunk_copy.iter().any(|cell| cell.contains(position_of(address)))
-        {
+        let is_far_off =
+            shared.cells_in_chunk_copy.iter().any(|cell| cell.contains(position_of(address)));
+        if is_kept && is_write && (is_far_off || shared.handover.is_none()) {
+            asker.is_too_early = true;
+            return Some((arrival, GroupId::NONE));
+        } else if !is_kept || is_far_off {
             shared.turn_away(asker, address);
-            return (is_kept && is_write).then_some((arrival, GroupId::NONE));
+            return None;
         }
         // Told now, the asker reaches the new members while the cell is still sealing.
         shared.correct(asker, address, shared.roster().group(position_of(address)).id());
@@ -323,6 +328,11 @@ impl Requests {
         self.held_bytes += bytes;
         self.held.push_back(Held { arrival, expires: now + HOLD, bytes, answered_as });
     }
+}
+
+/// Whether it may be half of a double spend, which a node takes even while it starts. A draw holds no money.
+pub(crate) fn writes_money(request: &Request) -> bool {
+    matches!(request, Request::Write { spend, .. } if !draws::is_draw(spend))
 }
 
 /// A bridge carries what payments need. The rest, which draws and burns are judged by, waits for the seal.

@@ -3,12 +3,16 @@
 //! A certificate counts only if its signers are in the roster's present group. Former members' keys could forge
 //! one for a node whose roster is old, and such a node would never notice, since it asks nobody. So it takes
 //! certificates only for a while after `f+1` members of its own group have shown the same whole roster.
+//!
+//! Otherwise it must read each parent from a majority. A node that can do neither acknowledges no spend, although it is
+//! sealed. So the check also shows monitors where the node is of use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Group, GroupId};
+use thistle_handover::Handover;
+use thistle_overlay::{Cell, Group, GroupId};
 use thistle_protocol::pace::back_off;
 use thistle_protocol::{Message, Request, Time};
 
@@ -34,6 +38,10 @@ pub(crate) struct RosterCheck {
     holds_until: Time,
     ask_at: Time,
     round: Option<Round>,
+    asked_at: Time,
+    /// Those who have not answered the last try, and those of them who had not answered the one before.
+    awaited: BTreeSet<PublicKey>,
+    silent: BTreeSet<PublicKey>,
 }
 
 fn own_group(shared: &Shared) -> Option<Group> {
@@ -41,7 +49,25 @@ fn own_group(shared: &Shared) -> Option<Group> {
     Some(shared.roster().group(shared.roster().get_resident(&shared.key)?.position))
 }
 
+fn sealed_cells(shared: &Shared) -> impl Iterator<Item = Cell> {
+    shared.handover.iter().flat_map(Handover::sealed_cells)
+}
+
 impl RosterCheck {
+    /// The cells in which it is sealed, and either takes certificates or gets answers from a majority.
+    pub fn working_cells(&mut self, shared: &Shared) -> Vec<Cell> {
+        if self.holds(shared.now) {
+            return sealed_cells(shared).collect();
+        }
+        // A monitor asks again, and must soon see that a route is back.
+        self.ask_at = self.ask_at.min(self.asked_at + FIRST_PAUSE);
+        let is_heard = |cell: &Cell| {
+            let silent = shared.roster().group(cell.first()).count(|key| self.silent.contains(key));
+            silent <= shared.network.quorum().faults()
+        };
+        sealed_cells(shared).filter(is_heard).collect()
+    }
+
     pub fn holds(&self, now: Time) -> bool {
         now < self.holds_until
     }
@@ -63,16 +89,24 @@ impl RosterCheck {
         });
         self.ask_at = now + back_off(FIRST_PAUSE, round.tries, LONGEST_PAUSE);
         round.tries += 1;
-        for seat in group.members() {
-            if seat.key != shared.key && !round.agreeing.contains(&seat.key) {
-                let request = Message::request(round.id, GroupId::NONE, Request::RosterSum);
-                shared.outbox.send_now(seat.peer(), request);
-            }
+        let (id, mut groups) = (round.id, vec![group]);
+        if self.holds_until <= now && round.tries > 1 {
+            groups.extend(sealed_cells(shared).map(|cell| shared.roster().group(cell.first())));
+        }
+        let members = groups.iter().flat_map(Group::members);
+        let mut asked = BTreeMap::from_iter(members.map(|seat| (seat.key, seat.peer())));
+        asked.remove(&shared.key);
+        self.silent = std::mem::replace(&mut self.awaited, asked.keys().copied().collect());
+        self.asked_at = now;
+        for peer in asked.into_values() {
+            shared.outbox.send_now(peer, Message::request(id, GroupId::NONE, Request::RosterSum));
         }
     }
 
     pub fn hear(&mut self, shared: &Shared, from: PublicKey, id: u64, sum: u128) {
         let Some(round) = self.round.as_mut().filter(|round| round.id == id) else { return };
+        self.awaited.remove(&from);
+        self.silent.remove(&from);
         let Some(group) = own_group(shared).filter(|group| group.contains(&from)) else { return };
         if sum == shared.membership.roster_sum() {
             round.agreeing.insert(from);
@@ -80,6 +114,8 @@ impl RosterCheck {
         if group.count(|key| round.agreeing.contains(key)) >= shared.network.quorum().witnesses() {
             (self.holds_until, self.ask_at) = (round.began + HOLDS_FOR, round.began + RENEW_AFTER);
             self.round = None;
+            self.awaited.clear();
+            self.silent.clear();
         }
     }
 }

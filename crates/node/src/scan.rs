@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::Hash;
-use thistle_handover::Handover;
 use thistle_money::{Address, OneTimeKey};
-use thistle_overlay::Prefix;
+use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::limits::MAX_FETCHED_SPENDS;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind};
 use thistle_protocol::{News, Reply, Scanned};
@@ -45,11 +44,15 @@ pub(crate) fn page(
 }
 
 /// Where this node works and what it has marked since `after`, and how many items were read for that.
-pub(crate) fn news(shared: &mut Shared, after: Option<Cursor>) -> Result<(Reply, usize)> {
+pub(crate) fn news(
+    shared: &mut Shared,
+    sealed: Vec<Cell>,
+    after: Option<Cursor>,
+) -> Result<(Reply, usize)> {
     let (mut read, newest) = (0, shared.records.log_end());
     let mut news = News {
         level: shared.membership.level(),
-        sealed: shared.handover.iter().flat_map(Handover::sealed_cells).collect(),
+        sealed,
         records: None,
         copied: Vec::new(),
         end: newest,

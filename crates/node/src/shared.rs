@@ -204,9 +204,20 @@ impl Shared {
 
     /// Tells an asker that this node does not answer at `address`, and who does.
     pub fn turn_away(&mut self, asker: &mut Asker, address: &Address) {
+        self.redirect(asker, address);
+        self.refuse(asker, GroupId::NONE, Refusal::NotSealed);
+    }
+
+    /// The same for a spend that it takes all the same. Its sender hears nothing until that is on disk.
+    pub fn turn_away_once_stored(&mut self, asker: &mut Asker, address: &Address) {
+        self.redirect(asker, address);
+        self.counters.refused += 1;
+        self.reply(asker, GroupId::NONE, Reply::Refused(Refusal::NotSealed));
+    }
+
+    fn redirect(&mut self, asker: &mut Asker, address: &Address) {
         if self.handover.is_some() {
             self.correct(asker, address, self.roster().group(position_of(address)).id());
         }
-        self.refuse(asker, GroupId::NONE, Refusal::NotSealed);
     }
 }

@@ -172,6 +172,7 @@ impl Records {
                     }
                 }
                 Item::Spend(record) if record.is_marked() => {
+                    self.release_witness(&key.address)?;
                     self.backing.count(&mut *self.store, -1);
                     let row_bytes = encode(key).len() + row::write(self.network, item).len();
                     self.growth.freed_bytes += row_bytes as u64;

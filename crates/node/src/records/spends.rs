@@ -98,9 +98,11 @@ impl Records {
             self.backing.count(&mut *self.store, 1);
         }
         self.note_ticket(&key.address, &record);
+        let settled = record.held.is_settle().then(|| record.held.key());
         let row_bytes = self.put(key, &Item::Spend(record));
         if is_newly_marked {
             self.growth.added_bytes += row_bytes;
+            settled.map_or(Ok(()), |key| self.release_witness(&key.address()))?;
         }
         Ok(())
     }

@@ -1,16 +1,15 @@
 //! The witnesses of the spends that this node has marked, until their settles show them saved.
 //!
 //! A mark drops the witness, and passes on only once `f+1` members have it. A neighbour that a write
-//! missed gets the witness from here, and checks the parents itself. A payment's settle follows at once, so its
-//! witness is only ever in memory. Any other goes to disk, since this node may hold half of a conflict alone.
+//! missed gets the witness from here, and checks the parents itself. This node may hold half of a conflict alone,
+//! and cannot tell that when it answers, so the witness goes to disk with the mark.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use thistle_money::{Address, Lock, Spend};
-use thistle_protocol::{Record, Time};
+use thistle_protocol::Record;
 use thistle_store::{StoreExt, Table, decode};
 
 use super::Records;
@@ -21,38 +20,48 @@ use crate::Result;
 const UNSETTLED: Table = Table(26);
 /// About a thousand spends, or five minutes of one node's share at the full size's peak.
 const MAX_BYTES: usize = 512 << 10;
-/// Several round trips, even over slow links.
-const SETTLED_WITHIN: Duration = Duration::from_secs(2);
-const PRUNED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Witnesses {
+    /// The latest, whether or not they are settled.
     spends: HashMap<Address, Box<Spend>>,
     oldest_first: VecDeque<(Address, usize)>,
     bytes: usize,
-    /// Those whose settles have yet to be looked for, oldest first.
-    awaited: VecDeque<(Time, Address, Lock)>,
-    /// Where the pass over the table goes on.
-    prune_from: Vec<u8>,
-    /// The table is known to be empty, so that copying need not read it.
-    has_no_rows: bool,
+    /// How many rows the table has. Copying need not read an empty one.
+    rows: usize,
 }
 
 impl Records {
+    /// Counts the stored witnesses, and deletes those that an earlier release had yet to.
+    pub(super) fn load_witnesses(&mut self) -> Result {
+        let mut locks = Vec::new();
+        self.store.scan(UNSETTLED, &[], &mut |_, row| {
+            locks.push(decode::<(Lock, Spend)>(UNSETTLED, row).map(|(lock, _)| lock));
+            ControlFlow::Continue(())
+        })?;
+        self.witnesses.rows = locks.len();
+        locks.into_iter().try_for_each(|lock| self.release_witness(&lock?.key.address()))
+    }
+
     /// Takes a spend that has just been marked, with its `settle` if it has one.
-    pub fn add_witness(&mut self, now: Time, spend: Box<Spend>, settle: Option<Lock>) -> Result {
-        let (address, witnesses) = (spend.address(), &mut self.witnesses);
+    pub fn add_witness(&mut self, spend: Box<Spend>, settle: Option<Lock>) -> Result {
+        let address = spend.address();
+        if let Some(lock) = settle
+            && self.awaits_settle(lock)?
+        {
+            self.store.save(UNSETTLED, &address.0.0, &(lock, &spend));
+            self.witnesses.rows += 1;
+        }
+        let witnesses = &mut self.witnesses;
         let bytes = size_of::<Spend>() + borsh::object_length(&spend).unwrap_or(0);
         witnesses.spends.insert(address, spend);
         witnesses.oldest_first.push_back((address, bytes));
-        witnesses.awaited.extend(settle.map(|lock| (now, address, lock)));
         witnesses.bytes += bytes;
-        while self.witnesses.bytes > MAX_BYTES
-            && let Some((oldest, bytes)) = self.witnesses.oldest_first.pop_front()
+        while witnesses.bytes > MAX_BYTES
+            && let Some((oldest, bytes)) = witnesses.oldest_first.pop_front()
         {
-            self.store_unsettled(|_, address| *address == oldest)?;
-            self.witnesses.spends.remove(&oldest);
-            self.witnesses.bytes -= bytes;
+            witnesses.spends.remove(&oldest);
+            witnesses.bytes -= bytes;
         }
         Ok(())
     }
@@ -60,54 +69,27 @@ impl Records {
     /// The witness of the spend that `record` holds.
     pub fn witness_of(&self, record: &Record) -> Result<Option<Box<Spend>>> {
         let Some(signed) = record.signed() else { return Ok(None) };
-        let (address, witnesses) = (record.address(), &self.witnesses);
-        let mut spend = witnesses.spends.get(&address).cloned();
-        if spend.is_none() && !witnesses.has_no_rows {
-            spend = self.store.load::<(Lock, _)>(UNSETTLED, &address.0.0)?.map(|(_, it)| it);
-        }
+        let address = record.address();
+        let spend = match self.witnesses.spends.get(&address) {
+            Some(spend) => Some(spend.clone()),
+            None => self.stored_witness(&address)?.map(|(_, spend)| spend),
+        };
         Ok(spend.filter(|it| it.signed().ok() == Some(signed)))
     }
 
-    /// Stores the witnesses whose settles are late, and deletes some that are no longer needed.
-    pub fn tend_witnesses(&mut self, now: Time) -> Result {
-        self.store_unsettled(|marked_at, _| now - marked_at >= SETTLED_WITHIN)?;
-        let (from, mut rows) = (std::mem::take(&mut self.witnesses.prune_from), Vec::new());
-        self.store.scan(UNSETTLED, &from, &mut |key, row| {
-            rows.push((key.to_vec(), decode::<(Lock, Spend)>(UNSETTLED, row)));
-            if rows.len() > PRUNED_AT_ONCE {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        })?;
-        self.witnesses.has_no_rows = from.is_empty() && rows.is_empty();
-        self.witnesses.prune_from =
-            rows.get(PRUNED_AT_ONCE).map(|it| it.0.clone()).unwrap_or_default();
-        for (key, row) in rows {
-            if !self.awaits_settle(row?.0)? {
-                self.store.delete(UNSETTLED, &key);
-            }
-        }
-        Ok(())
-    }
-
-    /// Stores all whose settles have not come, before a stop.
-    pub fn store_witnesses(&mut self) -> Result {
-        self.store_unsettled(|_, _| true)
-    }
-
-    fn store_unsettled(&mut self, is_due: impl Fn(Time, &Address) -> bool) -> Result {
-        while let Some((_, address, lock)) =
-            self.witnesses.awaited.pop_front_if(|(time, address, _)| is_due(*time, address))
+    /// Deletes the stored witness at `address` if its settle has been marked, or its record has gone.
+    pub(super) fn release_witness(&mut self, address: &Address) -> Result {
+        if let Some((lock, _)) = self.stored_witness(address)?
+            && !self.awaits_settle(lock)?
         {
-            if self.awaits_settle(lock)?
-                && let Some(spend) = self.witnesses.spends.get(&address)
-            {
-                self.store.save(UNSETTLED, &address.0.0, &(lock, spend));
-                self.witnesses.has_no_rows = false;
-            }
+            self.store.delete(UNSETTLED, &address.0.0);
+            self.witnesses.rows -= 1;
         }
         Ok(())
+    }
+
+    fn stored_witness(&self, address: &Address) -> Result<Option<(Lock, Box<Spend>)>> {
+        if self.witnesses.rows == 0 { Ok(None) } else { self.store.load(UNSETTLED, &address.0.0) }
     }
 
     /// A marked settle had a majority's vouches, so its parent's mark spreads by itself.
@@ -132,7 +114,7 @@ mod tests {
         rival.signature = spend.signature;
         let mut records =
             Records::open(Box::new(MemoryStore::new()), world.network().id()).unwrap();
-        records.add_witness(Time(0), spend.clone().into(), None).unwrap();
+        records.add_witness(spend.clone().into(), None).unwrap();
         let record = |spend: &Spend| Record {
             tx: spend.signed().unwrap().tx,
             held: Held::Whole(spend.clone().into()),

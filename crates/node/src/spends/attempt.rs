@@ -195,7 +195,7 @@ impl Attempt {
     /// Returns whether the attempt goes on.
     pub fn forward(&mut self, shared: &mut Shared, address: &Address) -> bool {
         for mut waiter in self.waiters.drain(..) {
-            shared.turn_away(&mut waiter.asker, address);
+            shared.turn_away_once_stored(&mut waiter.asker, address);
         }
         let now = shared.now;
         match &mut self.step {

@@ -109,7 +109,9 @@ impl Flight {
             attempt.step = Step::Unchecked;
         }
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
-        if let Some(writer) = writer {
+        if let Some(mut asker) = asker.filter(|asker| asker.is_too_early) {
+            shared.turn_away_once_stored(&mut asker, &attempt.spend.address());
+        } else if let Some(writer) = writer {
             attempt.waiters.retain(|waiter| !waiter.asker.is_same(&writer.asker));
             if attempt.waiters.len() == MAX_WAITERS {
                 attempt.waiters.remove(0);
@@ -250,7 +252,7 @@ impl Flight {
             }
             if marked == Some(index) {
                 let settle = has_settle(attempt.spend.transaction()).then_some(lock);
-                shared.records.add_witness(shared.now, attempt.spend, settle)?;
+                shared.records.add_witness(attempt.spend, settle)?;
             }
         }
         Ok(())

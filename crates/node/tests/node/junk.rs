@@ -22,6 +22,8 @@ use thistle_world::{Id, Plan, Purse, Verdict, World};
 use crate::inboxes::note;
 use crate::{SOON, Scene, is_burnt, item, lock, record};
 
+const WITNESSES: thistle_store::Table = thistle_store::Table(26);
+
 const LINKS: Table = Table(5);
 const LONE: Table = Table(25);
 
@@ -226,7 +228,11 @@ fn flood(scene: &mut Scene, liar: Id, each: u32) -> Items {
 fn lone_marks(scene: &mut Scene, marker: Id, coins: impl Iterator<Item = u32>) -> Vec<Address> {
     let spends = Vec::from_iter(coins.map(|it| scene.world.purse(it).pay(100 + u64::from(it)).0));
     spends.iter().for_each(|spend| drop(scene.offer(marker, spend)));
-    // It forgets their witnesses, by which the others would mark them too.
+    // It loses their witnesses, as release 0.7.0 could. By those the others would mark them too.
+    scene.world.crash(marker);
+    let mut disk = scene.world.disk(marker);
+    spends.iter().for_each(|spend| disk.delete(WITNESSES, &spend.address().0.0));
+    disk.sync().unwrap();
     scene.world.restart(marker);
     spends.iter().map(|spend| spend.address()).collect()
 }
@@ -529,7 +535,7 @@ fn and_one_whose_member_at_once_takes_more_writes_than_it_keeps_witnesses_in_mem
 }
 
 #[test]
-fn a_payment_stores_no_witness_and_a_late_settle_deletes_its_own() {
+fn a_witness_is_stored_from_its_mark_until_its_settle() {
     let mut scene = Scene::new(7);
     let stored = |scene: &Scene| {
         let (disk, mut rows) = (scene.world.disk(scene.world.nodes()[0]), 0);
@@ -537,7 +543,7 @@ fn a_payment_stores_no_witness_and_a_late_settle_deletes_its_own() {
             rows += 1;
             std::ops::ControlFlow::Continue(())
         };
-        disk.scan(thistle_store::Table(26), &[], count).unwrap();
+        disk.scan(WITNESSES, &[], count).unwrap();
         rows
     };
     let spend = scene.paid(100).pay(101).0;
@@ -548,17 +554,22 @@ fn a_payment_stores_no_witness_and_a_late_settle_deletes_its_own() {
     scene.vouches(&spend);
     scene.world.run_for(SOON);
     assert_eq!(stored(&scene), 1);
+    scene.world.restart(scene.world.nodes()[0]);
+    scene.world.settle();
+    assert_eq!(stored(&scene), 1);
     scene.write(&spend).unwrap();
     scene.world.run_for(SOON);
     assert_eq!(stored(&scene), 0);
 }
 
 #[test]
-#[should_panic(expected = "reached no other")] // Known bug: acknowledged-half-leaves-with-a-retiring-node
 fn a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left() {
     let mut scene = Scene::of(tight(7, 0, 1000));
     let nodes = scene.world.nodes();
-    let address = lone_marks(&mut scene, nodes[0], 0..1)[0];
+    let spend = scene.world.purse(0).pay(100).0;
+    let address = spend.address();
+    scene.offer(nodes[0], &spend);
+    scene.world.restart(nodes[0]);
     let has_spread = scene.world.run_until(6 * SOON, |it| record(it, nodes[1], address).is_some());
     assert!(has_spread, "it reached no other");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use thistle_client::Error;
 use thistle_money::{Amount, Effect, Spend, Transaction};
+use thistle_node::Phase;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_store::{Store, Table};
@@ -218,4 +219,64 @@ fn a_half_outlives_crashes_that_follow_the_turn_which_took_it() {
         scene.world.heal();
         scene.await_records(&group, first.address(), is_burnt);
     }
+}
+
+/// All nodes restart, and one gets the second half as soon as `delay` later, and loses power as it answers.
+fn assert_burns_at_a_starting_node(delay: Duration, prepare: impl FnOnce(&mut Scene, Id)) {
+    let mut scene = Scene::new(20);
+    let ([first, second], group) = conflict(&mut scene);
+    scene.write(&first).unwrap();
+    scene.world.nodes().into_iter().for_each(|node| scene.world.restart(node));
+    prepare(&mut scene, group[0]);
+    scene.world.run_for(delay);
+    scene.isolate(group[0]);
+    let answer = scene.offer(group[0], &second);
+    assert!(matches!(answer, Reply::Refused(_) | Reply::Burnt(_)), "{answer:?}");
+    scene.world.restart(group[0]);
+    scene.world.run_for(SOON);
+    scene.world.heal();
+    let have_burnt = |world: &World| {
+        group.iter().all(|it| record(world, *it, first.address()).is_some_and(|it| is_burnt(&it)))
+    };
+    assert!(scene.world.run_until(6 * SOON, have_burnt), "no burn, {delay:?} after the start");
+    scene.world.run_for(SOON);
+    assert_eq!(kept(&scene, group[0]), []);
+}
+
+#[test]
+fn a_half_that_only_a_starting_node_has_answered_burns_its_key() {
+    for delay_ms in [0, 1, 2, 4, 8, 15, 30, 100] {
+        assert_burns_at_a_starting_node(Duration::from_millis(delay_ms), |_, _| {});
+    }
+}
+
+#[test]
+fn a_half_that_only_a_node_with_no_roster_yet_has_answered_burns_its_key() {
+    assert_burns_at_a_starting_node(Duration::ZERO, |scene, node| scene.world.wipe(node));
+}
+
+#[test]
+fn a_half_that_comes_before_a_node_has_a_list_of_stalled_cells_burns_its_key() {
+    let mut scene = Scene::new(20);
+    let ([first, second], group) = conflict(&mut scene);
+    scene.write(&first).unwrap();
+    let starter = group[0];
+    scene.world.crash(starter);
+    let mut disk = scene.world.disk(starter);
+    disk.delete(Table(0), b"stalled cells");
+    disk.sync().unwrap();
+    scene.world.restart(starter);
+    let is_member = |world: &World| world.node(starter).unwrap().status().phase == Phase::Member;
+    assert!(scene.world.run_until(SOON, is_member));
+    scene.world.filter(move |envelope| {
+        if let Message::Reply { id: 1, body, .. } = &envelope.message {
+            assert_eq!(*body, Reply::Refused(Refusal::NotSealed));
+        }
+        Verdict::Pass
+    });
+    let body = Request::write(Box::new(second));
+    let write =
+        Message::Request { id: 1, group: GroupId::NONE, waited_ms: 0, stalls: Some(0), body };
+    scene.world.send(scene.client, starter, write);
+    scene.await_records(&group, first.address(), is_burnt);
 }
