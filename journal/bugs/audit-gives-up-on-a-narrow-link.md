@@ -10,3 +10,6 @@
 
 **Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. `so_is_a_longer_audit_behind_four_megabits` has 6,000, and passes since a listing goes on while a slow link carries it. `so_is_one_behind_one_megabit_with_loss` has 3,400, at 3% loss.
 On 13 real nodes, behind `tc` at 1 Mbit/s each way with 3% loss, an audit of 3,928 spends was sound after 115 s. It had received 14.0 MB, which fills that time.
+
+**It came back** when a change to the nodes shifted that test's timing, and 2 of 8 seeds then gave up with nothing read. A listing began anew after 3 s, before any of its pages had shown that the link moved. The pages that it had given up then filled the link, and showed nothing either.
+Now a listing that stands still looks its zone up, and goes on unless that has changed. All of 14 seeds pass. Longer waits between new starts mended only one of the two. `so_is_one_whose_first_pages_take_long_to_show_that_its_link_moves` has the other.

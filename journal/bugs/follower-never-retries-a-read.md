@@ -9,6 +9,8 @@ Our first guess was an old list of stalled cells. Refreshing that changed nothin
 
 **Fix.** They are queued as the round begins, when it has given up on nothing.
 
-**What is left.** Its count of `settles` can be short afterwards: 27 of 40 in one seed. A settle is read again only under a child or after a burn, so the sums and the verdict are those of a fresh audit. The test compares all but that count.
+**What that left.** Its count of `settles` could be short afterwards: 27 of 40 in one seed. A failed read of a settle was dropped, since no verdict rests on it.
 
-**Test.** `it_catches_up_too_if_the_stall_was_listed_and_its_members_evicted`.
+**Second fix.** Up to 16,384 settles whose groups were out of reach are read again in each round. One that its group only disagrees on is not. A read that succeeds also ends its retries, which could fail anew and make a sound audit incomplete.
+
+**Test.** `it_catches_up_too_if_the_stall_was_listed_and_its_members_evicted` compares the whole report, and fails without the second fix.

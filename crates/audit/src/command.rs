@@ -80,8 +80,7 @@ pub fn follow(args: &Args, mut on_round: impl FnMut(&Round)) -> anyhow::Result<(
         if round.members == 0 {
             notice!("{}{}", nobody_answers(&args.network), client.gateway_failures());
         }
-        let is_same = (round.this_run, &round.faults, &round.unverified)
-            == (last.this_run, &last.faults, &last.unverified);
+        let is_same = round.to_string() == last.to_string();
         // Its metrics are worth serving even if nobody reads this.
         if args.format.json || round.round == 1 || !is_same {
             let is_new = |fault: &&Fault| !last.faults.contains(fault);

@@ -90,7 +90,7 @@ struct Follower<'a> {
     reads: Chores<Doubtful>,
     /// The reads that have failed, and those of them that are yet to be tried again.
     unread: RefCell<BTreeSet<Doubtful>>,
-    retries: RefCell<Vec<Doubtful>>,
+    retries: RefCell<BTreeSet<Doubtful>>,
 }
 
 impl Walker {
@@ -141,7 +141,8 @@ impl Follower<'_> {
         walker.cache_mut().begin_run();
         walker.unverified.replace(Some(BTreeSet::new()));
         // Nothing is read in a zone once the round has given it up, as it will for these.
-        self.retries.take().into_iter().for_each(|doubtful| self.reads.add(doubtful));
+        let retries = self.retries.take().into_iter().chain(walker.missed_settles.take());
+        retries.for_each(|doubtful| self.reads.add(doubtful));
         census.take(async |roster, seat| self.hear(roster, seat).await).await;
 
         let Behind { to_sweep, out_of_reach } = self.feeds.borrow().behind(census);
@@ -225,10 +226,13 @@ impl Follower<'_> {
 
     async fn read(&self, key: OneTimeKey, settles: Option<TxId>) -> Result<(), Error> {
         match self.walker.read_doubtful(key, settles).await {
-            Ok(()) => _ = self.unread.borrow_mut().remove(&(key, settles)),
+            Ok(()) => {
+                self.unread.borrow_mut().remove(&(key, settles));
+                self.retries.borrow_mut().remove(&(key, settles));
+            }
             Err(Error::Unavailable(_) | Error::Undecided(_)) => {
                 self.unread.borrow_mut().insert((key, settles));
-                self.retries.borrow_mut().push((key, settles));
+                self.retries.borrow_mut().insert((key, settles));
             }
             Err(error) => return Err(error),
         }

@@ -4,16 +4,27 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     net::{IpAddr, SocketAddr},
+    time::Duration,
 };
 
+use futures_util::future::{join, join_all};
 use serde::Serialize;
 use thistle_client::Client;
-use thistle_overlay::{Cell, Seat, crowding_machines};
+use thistle_overlay::{Cell, Position, Seat, crowding_machines};
 
-use crate::census::{Answer, Census, news};
+use crate::{
+    census::{Answer, Census, Part, news},
+    sweep::ask_for_stalls,
+};
 
 /// The text names this many of each list, and counts the rest.
 const MAX_SHOWN: usize = 10;
+/// So many groups are asked for the list of stalled cells, since some may be stalled themselves.
+const LIST_SOURCES: u64 = 8;
+const LIST_PATIENCE: Duration = Duration::from_secs(3);
+/// A cell that has just reopened gets so many pauses to come off that list.
+const LIST_TRIES: u32 = 5;
+const LIST_PAUSE: Duration = Duration::from_secs(1);
 
 /// What all members have said.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -26,7 +37,7 @@ pub struct Health {
     pub silent: Vec<SocketAddr>,
     /// How many of the others follow each level, by their own word.
     pub levels: BTreeMap<u16, usize>,
-    /// The cells in which no majority works.
+    /// The cells in which no majority works, or that wallets are told to avoid.
     pub stalled: Vec<StalledCell>,
     /// The machines whose loss would stall cells.
     pub crowded: Vec<CrowdedMachine>,
@@ -34,15 +45,17 @@ pub struct Health {
     pub unknown: Vec<String>,
 }
 
-/// A cell in which no majority works.
+/// A cell that takes no payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StalledCell {
     /// Its name.
     pub cell: String,
-    /// Its members that are silent, or are not sealed there.
+    /// Its members that are silent, or do not work there.
     pub missing: Vec<SocketAddr>,
     /// Those of them that answer. They wait to hear other members, present or former.
     pub waiting: Vec<SocketAddr>,
+    /// A majority says that it works, but the nodes list the cell as stalled, so no wallet uses it.
+    pub only_listed: bool,
 }
 
 /// A machine that has more than `f` members of some groups.
@@ -58,24 +71,31 @@ impl Health {
     /// Asks every member of the client's network.
     pub async fn of(client: &Client) -> Health {
         let mut census = Census::new(client);
-        census
-            .take(async |roster, seat| {
-                let news = news(client, roster, seat, None).await?;
-                Some(Answer { level: news.level, sealed: news.sealed })
-            })
-            .await;
+        let taken = census.take(async |roster, seat| {
+            let news = news(client, roster, seat, None).await?;
+            Some(Answer { level: news.level, sealed: news.sealed })
+        });
+        join(taken, learn_stalls(client)).await;
+        let is_listed = |part: &Part| client.stalls().touches(part.cell);
+        for _ in 0..LIST_TRIES {
+            let all_work = census.parts.iter().all(|part| census.works(part));
+            if all_work && census.parts.iter().any(is_listed) {
+                join(client.sleep(LIST_PAUSE), learn_stalls(client)).await;
+            }
+        }
         let (roster, mut levels) = (&census.roster, BTreeMap::new());
         let answer = |seat: &Seat| census.answers.get(&seat.key);
         for answer in roster.live().iter().filter_map(answer) {
             *levels.entry(answer.level.0).or_default() += 1;
         }
         // A group's cell may lie in several zones.
-        let mut stalled = BTreeMap::<_, (Cell, BTreeSet<_>)>::new();
+        let mut stalled = BTreeMap::<_, (Cell, BTreeSet<_>, bool)>::new();
         let mut crowded = BTreeMap::<_, BTreeMap<_, Cell>>::new();
         for part in &census.parts {
-            if !census.works(part) {
-                let (cell, missing) =
-                    stalled.entry(&part.members).or_insert((part.cell, [].into()));
+            if !census.works(part) || is_listed(part) {
+                let (cell, missing, only_listed) =
+                    stalled.entry(&part.members).or_insert((part.cell, [].into(), true));
+                *only_listed &= census.works(part);
                 *cell = cell.hull(part.cell);
                 let idle = part.members.iter().filter(|seat| !part.workers.contains(&seat.key));
                 missing.extend(idle.map(|seat| (seat.address, answer(seat).is_some())));
@@ -85,11 +105,13 @@ impl Health {
                 cell.and_modify(|cell| *cell = cell.hull(part.cell)).or_insert(part.cell);
             }
         }
-        let stall = |(cell, missing): (Cell, BTreeSet<(SocketAddr, bool)>)| StalledCell {
-            cell: cell.to_string(),
-            missing: missing.iter().map(|(address, _)| *address).collect(),
-            waiting: missing.iter().filter(|(_, answers)| *answers).map(|it| it.0).collect(),
-        };
+        let stall =
+            |(cell, missing, only_listed): (Cell, BTreeSet<(SocketAddr, bool)>, _)| StalledCell {
+                only_listed,
+                cell: cell.to_string(),
+                missing: missing.iter().map(|(address, _)| *address).collect(),
+                waiting: missing.iter().filter(|(_, answers)| *answers).map(|it| it.0).collect(),
+            };
         let crowd = |(machine, cells): (_, BTreeMap<_, _>)| CrowdedMachine {
             machine,
             cells: cells.values().map(Cell::to_string).collect(),
@@ -107,6 +129,12 @@ impl Health {
     }
 }
 
+/// Brings the client's list of stalled cells up to date, as a wallet's requests do.
+async fn learn_stalls(client: &Client) {
+    let asked = (0..LIST_SOURCES).map(|salt| ask_for_stalls(client, Position(salt)));
+    client.timeout(LIST_PATIENCE, join_all(asked)).await;
+}
+
 /// The first few of `items` between `separator`s, and how many more there are.
 pub(crate) fn some_of(items: impl IntoIterator<Item: ToString>, separator: &str) -> String {
     let mut items = items.into_iter();
@@ -117,10 +145,19 @@ pub(crate) fn some_of(items: impl IntoIterator<Item: ToString>, separator: &str)
 
 impl fmt::Display for StalledCell {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cell, missing, waiting } = self;
+        let Self { cell, missing, waiting, only_listed } = self;
+        if *only_listed {
+            return write!(
+                formatter,
+                "cell {cell} is listed as stalled, as when its members do not hear each other"
+            );
+        }
         let silent = Vec::from_iter(missing.iter().filter(|it| !waiting.contains(it)));
         match silent.is_empty() {
-            true => write!(formatter, "cell {cell} lacks former members"),
+            true => write!(
+                formatter,
+                "cell {cell} has members that cannot hear others, present or former"
+            ),
             false => write!(formatter, "cell {cell} lacks {}", some_of(silent, ", ")),
         }?;
         waiting.first().map_or(Ok(()), |member| {

@@ -47,7 +47,7 @@ impl Walker {
         let mut frame = Frame::new(transaction);
         let mut descendants: Vec<Frame> = Vec::new();
         let mut on_path = BTreeSet::from([frame.lead]);
-        let mut checked = self.progress().transactions_checked;
+        let mut verdicts = self.verdicts.get();
         loop {
             self.rest.step(&self.client).await;
             let verdict = match frame.unchecked.pop() {
@@ -66,7 +66,7 @@ impl Walker {
                 },
                 None => {
                     // Another walk may have finished this transaction while this one waited for a read.
-                    let is_alone = checked == self.progress().transactions_checked;
+                    let is_alone = verdicts == self.verdicts.get();
                     let cached = if is_alone { None } else { self.cache().verdict(frame.lead)? };
                     if let Some(cached) = cached {
                         // That one may have lost sight of a parent. The tally needs no child to
@@ -74,11 +74,11 @@ impl Walker {
                         frame.verdict = frame.verdict.max(cached);
                     } else {
                         self.cache_mut().put_verdict(frame.lead, frame.verdict)?;
-                        self.count(|progress| progress.transactions_checked += 1);
-                        checked += 1;
-                        if frame.verdict == Verdict::Unverified
-                            && let Some(unjudged) = &mut *self.unjudged.borrow_mut()
-                        {
+                        self.verdicts.update(|count| count + 1);
+                        verdicts += 1;
+                        if frame.verdict != Verdict::Unverified {
+                            self.count(|progress| progress.transactions_checked += 1);
+                        } else if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
                             unjudged.leads.push(frame.lead);
                         }
                     }

@@ -61,19 +61,25 @@ impl Walker {
     /// A cheat can have a few members mark its settle, and then burn the key. With one member away, no read
     /// decides that. An audit names the key and leaves it out: a child would have the settle read again.
     async fn read_or_dispute(&self, lock: Lock) -> Result<(), Error> {
+        if !self.is_settle_decided(lock).await? {
+            self.disputed.borrow_mut().insert(lock.key);
+        }
+        Ok(())
+    }
+
+    /// Reads a settle for the cache. It fails if its group is out of reach, and not if that only disagrees.
+    pub(crate) async fn is_settle_decided(&self, lock: Lock) -> Result<bool, Error> {
         match self.read_settle(lock).await {
             Err(error @ Error::Unavailable(position))
                 if self.unverified.borrow().is_some() && !self.is_unverified(position) =>
             {
                 match self.client.peek_at_settle(lock, SHORT_LINGER).await {
-                    Ok(Settled::Saved(_)) => self.admit_settle(lock)?,
-                    Ok(Settled::Unpaid | Settled::Burnt) => {}
-                    Ok(_) => _ = self.disputed.borrow_mut().insert(lock.key),
-                    Err(_) => return Err(error),
+                    Ok(Settled::Saved(_)) => self.admit_settle(lock).map(|()| true),
+                    Ok(settled) => Ok(matches!(settled, Settled::Unpaid | Settled::Burnt)),
+                    Err(_) => Err(error),
                 }
-                Ok(())
             }
-            result => result.map(drop),
+            result => result.map(|_| true),
         }
     }
 

@@ -46,6 +46,8 @@ const MIN_SAMPLE: usize = 16;
 const FETCH_BATCH: usize = 384;
 /// Spends gather until there are enough to be worth waking the other cores to verify.
 const MAX_UNVERIFIED: usize = 2048;
+/// Liars can make up settles in a stalled cell for as long as that lasts.
+const MAX_MISSED_SETTLES: usize = 16_384;
 
 /// A key whose record needs a read of its own, and the transaction if it is the settle that is meant.
 pub(crate) type Doubtful = (OneTimeKey, Option<TxId>);
@@ -99,7 +101,13 @@ impl Walker {
                     Some(None) => MAX_STALLS,
                     None => stalls + 1,
                 };
-                let Some(passed) = step.flatten() else { break };
+                let Some(passed) = step.flatten() else {
+                    // Pages that were given up would still fill a slow link, and no longer show that it moves.
+                    if stalls < MAX_STALLS && self.is_current(&zone, slice, position).await {
+                        continue;
+                    }
+                    break;
+                };
                 let (listed, news) = (passed.len(), self.news(passed)?);
                 let is_mostly_known = news.len() * SPENDS_PER_READ < listed;
                 if is_brief && listed >= MIN_SAMPLE && !is_mostly_known {
@@ -143,6 +151,12 @@ impl Walker {
         }
         doubtful.extend(self.fetch_all(&fetch, unverified).await?);
         self.read_all(&mut doubtful).await
+    }
+
+    /// Whether a new lookup at `position` gives the zone that is `known`.
+    async fn is_current(&self, known: &Zone, slice: Prefix, position: Position) -> bool {
+        self.client.forget_zones(slice);
+        zone(&self.client, position).await.is_ok_and(|found| found.digest() == known.digest())
     }
 
     /// Ends after [`LISTED_PATIENCE`], or later, if part of `prefix` is listed as stalled.
@@ -261,9 +275,15 @@ impl Walker {
         settles: Option<TxId>,
     ) -> Result<(), Error> {
         if let Some(tx) = settles {
-            // A settle matters only under a child or after a burn, and either has it read again.
-            return match self.read_settle(Lock { key, tx }).await {
-                Err(Error::Unavailable(_)) => Ok(()),
+            // No verdict rests on a settle but under a child or after a burn, and either has it read again.
+            return match self.is_settle_decided(Lock { key, tx }).await {
+                Err(Error::Unavailable(_)) => {
+                    let mut missed = self.missed_settles.borrow_mut();
+                    if missed.len() < MAX_MISSED_SETTLES {
+                        missed.insert((key, settles));
+                    }
+                    Ok(())
+                }
                 result => result.map(drop),
             };
         }

@@ -12,7 +12,9 @@ use thistle_money::{GenesisTree, OneTimeKey, Output, TxId};
 use thistle_overlay::{Position, Prefix};
 use thistle_store::Store;
 
-use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest, unjudged::Unjudged};
+use crate::{
+    Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest, sweep::Doubtful, unjudged::Unjudged,
+};
 
 /// How much of a slow walk an interruption can lose.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +52,10 @@ pub struct Walker {
     pub(crate) payers: RefCell<BTreeMap<OneTimeKey, TxId>>,
     /// `None` unless an audit is following, and has been through its whole cache.
     pub(crate) unjudged: RefCell<Option<Unjudged>>,
+    /// How many have been cached, those that last only for a run included.
+    pub(crate) verdicts: Cell<u64>,
+    /// Those whose groups were out of reach. A follower reads them again, for its count.
+    pub(crate) missed_settles: RefCell<BTreeSet<Doubtful>>,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -77,6 +83,8 @@ impl Walker {
             disputed: RefCell::default(),
             payers: RefCell::default(),
             unjudged: RefCell::default(),
+            verdicts: Cell::new(0),
+            missed_settles: RefCell::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),

@@ -223,11 +223,7 @@ fn it_catches_up_too_if_the_stall_was_listed_and_its_members_evicted() {
         world.settle();
         for following in followers {
             following.until(&mut world, |round| round.verdict == AuditVerdict::Sound);
-            following.is_ending.set(true);
-            let found = world.finish(following.task).unwrap();
-            // A settle that could not be read is read again only if something depends on it.
-            let (this_run, settles) = (found.this_run, found.settles);
-            assert_eq!(found, Audit { this_run, settles, ..audit(&mut world) }, "seed {seed}");
+            following.finish(&mut world);
         }
     }
 }
@@ -319,4 +315,26 @@ fn at_level_1_it_lists_every_zone_in_each_round() {
     let round = following.until(&mut world, |round| round.this_run.spends_read == spends);
     assert!(round.verdict == AuditVerdict::Sound && round.zones_listed > 0, "{round:?}");
     assert!(following.finish(&mut world).is_sound());
+}
+
+#[test]
+fn it_counts_a_transaction_once_however_long_its_parents_are_out_of_reach() {
+    let mut world = distant(Plan { nodes: 30, ..Plan::default() });
+    let mut purses = purses(&world);
+    (0..3).for_each(|_| _ = pay_on(&mut world, &mut purses));
+    let lost = world.group(purses[5].key().address())[..3].to_vec();
+    lost.iter().for_each(|id| world.crash(*id));
+    world.run_for(MINUTE);
+    let following = Following::start(&mut world);
+    let first = following.until(&mut world, |_| true);
+    assert_eq!(first.verdict, AuditVerdict::Incomplete);
+    for _ in 0..3 {
+        let later = following.until(&mut world, |_| true);
+        assert_eq!(later.this_run.transactions_checked, first.this_run.transactions_checked);
+    }
+    lost.iter().for_each(|id| world.restart(*id));
+    world.settle();
+    following.until(&mut world, |round| round.verdict == AuditVerdict::Sound);
+    let traced = following.finish(&mut world).this_run.transactions_checked;
+    assert_eq!(traced, audit(&mut world).this_run.transactions_checked);
 }

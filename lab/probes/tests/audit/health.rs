@@ -5,8 +5,8 @@ use std::time::Duration;
 use thistle_audit::Health;
 use thistle_liar::{Plot, Tactic};
 use thistle_overlay::{Cell, Position};
-use thistle_protocol::Level;
-use thistle_world::{Plan, World};
+use thistle_protocol::{Level, Message, Request};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 fn health(world: &mut World) -> Health {
     let id = world.add_client();
@@ -95,4 +95,91 @@ fn a_listed_cell_is_not_waited_for_and_its_new_members_are_not_blamed() {
     assert!(world.now() - start < Duration::from_secs(6), "it took {:?}", world.now() - start);
     assert!(!ill.well && ill.stalled.iter().all(|it| it.waiting.len() >= 6), "{ill}");
     assert!(!ill.to_string().contains(&format!("lacks {}", ill.stalled[0].waiting[0])), "{ill}");
+}
+
+/// A wallet that pays its one coin on, and brings the certificate of the payment before.
+struct Payer {
+    id: Id,
+    coin: Purse,
+    count: u64,
+}
+
+impl Payer {
+    fn new(world: &mut World) -> Self {
+        let mut payer = Self { id: world.add_client(), coin: world.purse(0), count: 100 };
+        assert!(payer.pays(world));
+        payer
+    }
+
+    /// Whether a row of payments passes, so that each cell of a small network has probably taken one.
+    fn pays(&mut self, world: &mut World) -> bool {
+        (0..20).all(|_| {
+            let (client, (spend, coin)) = (world.client(self.id), self.coin.pay(self.count));
+            let write = async move {
+                client.timeout(Duration::from_secs(15), client.write_and_settle(&spend)).await
+            };
+            let is_paid = matches!(world.block_on(self.id, write), Some(Ok(_)));
+            if is_paid {
+                (self.coin, self.count) = (coin, self.count + 1);
+            }
+            is_paid
+        })
+    }
+}
+
+#[test]
+fn under_a_cut_between_nodes_it_is_well_just_while_payments_pass() {
+    for (nodes, few) in [(7, 2), (7, 3), (10, 3)] {
+        for (loses_out, loses_in) in [(true, true), (true, false), (false, true)] {
+            let case = format!("{few} of {nodes}, out {loses_out}, in {loses_in}");
+            let mut world =
+                World::found(Plan { nodes, outputs: Purse::outputs(1), ..Plan::default() });
+            world.settle();
+            world.run_for(Duration::from_secs(10));
+            let (mut payer, all) = (Payer::new(&mut world), world.nodes());
+            let (one, other) = all.split_at(few);
+            loses_out.then(|| world.cut(one, other));
+            loses_in.then(|| world.cut(other, one));
+            let mut has_failed = false;
+            for minute in 0..8 {
+                let (before, found) = (payer.pays(&mut world), health(&mut world));
+                // The state may change between the two.
+                let is_steady = payer.pays(&mut world) == before;
+                assert!(!is_steady || found.well == before, "{case}, minute {minute}: {found}");
+                if !before && is_steady {
+                    let ails = |node: &Id| {
+                        let status = world.node(*node).unwrap().status();
+                        !status.is_serving() || !status.stalled.is_empty()
+                    };
+                    assert!(all.iter().any(ails), "{case}, minute {minute}: every node is well");
+                    has_failed = true;
+                }
+                world.run_for(Duration::from_secs(60));
+            }
+            assert!(nodes > 7 || has_failed == (few == 3), "{case}");
+            world.heal();
+            let pays_again = (0..60).any(|_| {
+                world.run_for(Duration::from_secs(1));
+                payer.pays(&mut world)
+            });
+            assert!(pays_again, "{case}");
+            assert!(health(&mut world).well, "{case}: a false alarm once the route is back");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is called well")] // Known bug: health-beside-members-that-take-no-spend
+fn three_members_that_answer_all_but_spends_are_not_well() {
+    let mut world = World::found(Plan { nodes: 7, outputs: Purse::outputs(1), ..Plan::default() });
+    world.settle();
+    let (mut payer, liars) = (Payer::new(&mut world), world.nodes()[..3].to_vec());
+    world.filter(move |envelope| match envelope.message {
+        Message::Request { body: Request::Write { .. }, .. } if liars.contains(&envelope.to) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert!(!payer.pays(&mut world));
+    assert!(!health(&mut world).well, "it is called well");
 }

@@ -252,22 +252,26 @@ fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
 
 #[test]
 fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
-    audit_behind(4000, 0.0, 1350);
+    audit_behind(Plan::default(), 4000, 0.0, 1350);
 }
 
 #[test]
 fn so_is_a_longer_audit_behind_four_megabits() {
-    audit_behind(4000, 0.0, 6000);
+    audit_behind(Plan::default(), 4000, 0.0, 6000);
 }
 
 #[test]
 fn so_is_one_behind_one_megabit_with_loss() {
-    audit_behind(1000, 0.03, 3400);
+    audit_behind(Plan::default(), 1000, 0.03, 3400);
 }
 
-fn audit_behind(kbit_per_s: u32, loss: f64, coins: u32) {
-    let world =
-        &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(coins), ..Plan::default() });
+#[test]
+fn so_is_one_whose_first_pages_take_long_to_show_that_its_link_moves() {
+    audit_behind(Plan { seed: 6, ..Plan::default() }, 1000, 0.03, 3400);
+}
+
+fn audit_behind(plan: Plan, kbit_per_s: u32, loss: f64, coins: u32) {
+    let world = &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(coins), ..plan });
     world.settle();
     let (id, spends) =
         (world.add_client(), Vec::from_iter((0..coins).map(|it| world.purse(it).pay(100).0)));
