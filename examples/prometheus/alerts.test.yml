@@ -43,7 +43,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {job: thistle-ill, severity: critical}
-            exp_annotations: {summary: "Prometheus gets no metrics from this node, machine or audit."}
+            exp_annotations: {summary: "Prometheus gets no metrics from this node, machine, audit or wallet."}
   - interval: 1m
     input_series:
       - {series: 'thistle_up{job="thistle-well"}', values: 1+0x20}
@@ -210,3 +210,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: thistle-ill, severity: warning}
             exp_annotations: {summary: "The node or its link is overloaded."}
+  - interval: 1m
+    input_series:
+      - {series: 'thistle_wallet_healthy{job="thistle-well"}', values: 1+0x20}
+      - {series: 'thistle_wallet_healthy{job="thistle-ill"}', values: 0+0x20}
+    alert_rule_test:
+      - {alertname: ThistleWalletNotWell, eval_time: 59s}
+      - alertname: ThistleWalletNotWell
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: thistle-ill, severity: critical}
+            exp_annotations: {summary: "The wallet cannot reach its log, or a payment does not finish. Its /health says which."}

@@ -22,7 +22,7 @@ groups:
         expr: up{job=~"thistle.*"} == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Prometheus gets no metrics from this node, machine or audit."}
+        annotations: {summary: "Prometheus gets no metrics from this node, machine, audit or wallet."}
       - alert: ThistleNodeDown
         expr: thistle_up == 0
         for: 1m
@@ -95,3 +95,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The node or its link is overloaded."}
+  - name: thistle-wallets
+    rules:
+      - alert: ThistleWalletNotWell
+        expr: thistle_wallet_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The wallet cannot reach its log, or a payment does not finish. Its /health says which."}

@@ -53,8 +53,14 @@ fn label(name: &str, value: &str) -> String {
     format!("{name}=\"{value}\"")
 }
 
-/// The samples of several nodes, each with its name, and its own samples if it answered.
+/// The samples of several nodes, each with its name, and its own samples if it answered. With no node,
+/// one sample says that they are down, since a folder that has lost its volume looks like that.
 pub fn of_many(nodes: impl Iterator<Item = (String, Option<Vec<Sample>>)>) -> Vec<Sample> {
+    let mut nodes = nodes.peekable();
+    if nodes.peek().is_none() {
+        let ailment = Some("the folder has no node to run; is its volume mounted?".into());
+        return vec![Sample { ailment, ..Sample::up(false) }];
+    }
     Vec::from_iter(nodes.flat_map(|(name, samples)| {
         let up = Sample::up(samples.is_some());
         samples.into_iter().flatten().chain([up]).map(move |mut sample| {

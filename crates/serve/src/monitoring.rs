@@ -1,11 +1,11 @@
-//! `/health` for load balancers, and `/metrics` for Prometheus.
+//! `/health` for monitors and load balancers, and `/metrics` for Prometheus.
 
 use std::fmt::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -18,10 +18,20 @@ use crate::shop::{NETWORK_PATIENCE, Shop, unix_ms};
 
 /// Health needs no token, so this bounds what strangers can have the wallet ask the network.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(1);
+/// A payment outlasts a node's restart or a handover in far less.
+const OVERDUE_AFTER_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Health {
+    Well,
+    /// It serves, but a payment does not finish.
+    Overdue,
+    CutOff,
+}
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    health: Mutex<Option<(Instant, bool)>>,
+    health: Mutex<Option<(Instant, Health)>>,
     /// By the first digit of their status.
     answers: [AtomicU64; 10],
 }
@@ -32,30 +42,41 @@ pub(crate) async fn count(State(shop): State<Shop>, response: Response) -> Respo
     response
 }
 
-/// A stalled cell that hides old records is no cause to turn away from a server: all its copies share it.
-async fn is_healthy(shop: Shop) -> bool {
+/// A stalled cell that only hides old records is no ailment: all copies share it, and go on paying.
+async fn examine(shop: Shop) -> Health {
     let mut known = shop.monitor.health.lock().await;
-    if let Some((_, is_healthy)) = known.filter(|(since, _)| since.elapsed() < HEALTH_LIFETIME) {
-        return is_healthy;
+    if let Some((_, health)) = known.filter(|(since, _)| since.elapsed() < HEALTH_LIFETIME) {
+        return health;
     }
     let asked = shop.wallet.run(async |wallet, client| {
         let read = client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await;
-        matches!(read, Some(Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided)))
-            && !wallet.is_restoring()
+        let has_log =
+            matches!(read, Some(Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided)));
+        let orders = wallet.orders().ok().filter(|_| has_log && !wallet.is_restoring())?;
+        let mut unpaid = orders.iter().filter(|order| !order.is_sent);
+        Some(unpaid.any(|order| unix_ms().saturating_sub(order.unix_ms) > OVERDUE_AFTER_MS))
     });
-    let is_healthy =
-        matches!(tokio::time::timeout(2 * NETWORK_PATIENCE, asked).await, Ok(Ok(true)));
-    known.insert((Instant::now(), is_healthy)).1
+    let health = match tokio::time::timeout(2 * NETWORK_PATIENCE, asked).await {
+        Ok(Ok(Some(false))) => Health::Well,
+        Ok(Ok(Some(true))) => Health::Overdue,
+        _ => Health::CutOff,
+    };
+    known.insert((Instant::now(), health)).1
 }
 
-pub(crate) async fn health(State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
+pub(crate) async fn health(
+    State(shop): State<Shop>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Value>, Failure> {
+    // A load balancer must not close a shop for one payment that waits.
+    let is_for_balancer = query.is_some_and(|it| it.split('&').any(|it| it == "only=serving"));
     // As a task, so that a caller who hangs up still leaves the answer for the next.
-    match tokio::spawn(is_healthy(shop)).await {
-        Ok(true) => Ok(Json(json!({ "status": "ok" }))),
-        _ => {
-            Err(Code::Unavailable.because("the wallet cannot reach its log, or is being restored"))
-        }
-    }
+    let ailment = match tokio::spawn(examine(shop)).await.unwrap_or(Health::CutOff) {
+        Health::CutOff => "the wallet cannot reach its log, or is being restored",
+        Health::Overdue if !is_for_balancer => "a payment has been under way for over a minute",
+        Health::Well | Health::Overdue => return Ok(Json(json!({ "status": "ok" }))),
+    };
+    Err(Code::Unavailable.because(ailment))
 }
 
 #[derive(Default)]
@@ -106,9 +127,9 @@ async fn describe_wallet(wallet: &Wallet, limited: &[Allowance]) -> Result<Page,
 pub(crate) async fn metrics(State(shop): State<Shop>) -> Result<Response, Failure> {
     let limited = shop.allowances.clone();
     let page = shop.wallet.run(async move |wallet, _| describe_wallet(&wallet, &limited).await);
-    let (page, is_healthy) = tokio::join!(page, is_healthy(shop.clone()));
+    let (page, health) = tokio::join!(page, examine(shop.clone()));
     let (mut page, cursors) = (page??, *shop.clerk.cursors.borrow());
-    page.add("healthy", "1 if /health answers 200.", is_healthy.into());
+    page.add("healthy", "1 if /health answers 200.", (health == Health::Well).into());
     page.add("events_total", "Events made.", cursors.last_event);
     if let Some(error) = &shop.webhook_error {
         let backlog = cursors.last_event.saturating_sub(cursors.delivered);

@@ -31,7 +31,8 @@ Example:
   thistle wallet --dir treasury payout payout.csv --id 2027-03
 
 Each member is asked for its payout address, and so is each node that stands aside for others on its
-machine. Those that give none are named on standard error, and so are nodes that were evicted or are joining.")]
+machine. Those that give none are named on standard error, and so are nodes that were evicted or are joining.
+If a member does not answer, it writes nothing and exits 1, since the fault may lie in this machine's link.")]
 pub struct Args {
     /// What each member is to get, in tokens
     #[arg(long, value_name = "TOKENS", default_value = "1")]
@@ -45,6 +46,9 @@ pub struct Args {
     /// Leave out the nodes that stand aside, which serve nobody
     #[arg(long)]
     serving: bool,
+    /// Leave out the members that do not answer, and whoever stands aside where no zone does
+    #[arg(long)]
+    skip_silent: bool,
 }
 
 fn parse_id(text: &str) -> Result<String, String> {
@@ -155,6 +159,13 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let aside =
         Vec::from_iter(members.extract_if(.., |member| args.serving && member.stands_aside));
     let file = payout_file(&members, args);
+    let silent = members.iter().filter(|member| !member.answered).count();
+    let unasked = if args.serving { 0 } else { silent_zones };
+    ensure!(
+        args.skip_silent || silent + unasked == 0,
+        "{silent} members and {unasked} zones did not answer, so their operators would go unpaid; try \
+         again, or leave them out with --skip-silent"
+    );
     let away = |Seat { key, address, stage, .. }| {
         let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
         notice!("left out: {key} at {address} is {state}, and may be a member at any moment");

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::old_shops::Till;
 use crate::operator::{NETWORK, configure, found, http, start_all};
 use crate::support::{Folder, Process, free_address, wait_until};
 
@@ -67,7 +68,9 @@ fn the_command_a_node_and_an_audit_are_all_well_until_a_cell_stalls() {
 fn every_metric_in_the_alerts_and_the_dashboard_is_served() {
     let folder = Folder::new();
     let (_nodes, _audit, addresses) = watched(&folder);
-    let served = addresses.map(|address| get(&address, "/metrics")).concat();
+    let till = Till::serve(&folder, "launch/treasury");
+    let served = addresses.map(|address| get(&address, "/metrics")).concat()
+        + &till.ask_for_text("GET /metrics", "");
     for text in [ALERTS, DASHBOARD] {
         let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
         let names = BTreeSet::from_iter(words.filter(|word| word.starts_with("thistle_")));

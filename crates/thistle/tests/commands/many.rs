@@ -170,3 +170,16 @@ fn of_two_directories_with_one_key_only_the_one_that_last_ran_is_started() {
     let list = String::from_utf8(folder.output("nodes list").stdout).unwrap();
     assert!(list.contains("0: It has the same key as real"), "{list}");
 }
+
+#[test]
+fn a_folder_that_has_lost_its_nodes_is_not_well() {
+    let (folder, address) = (Folder::new(), free_address().to_string());
+    fs::create_dir(folder.path("nodes")).unwrap();
+    let _run = supervise(&folder, &format!("--metrics {address}"));
+    wait_until("it listens", || std::net::TcpStream::connect(&address).is_ok());
+    let get = |path| http(&address, format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes());
+    let health = get("/health");
+    assert!(health.starts_with("HTTP/1.1 503") && health.contains("no node to run"), "{health}");
+    assert!(get("/metrics").ends_with("\nthistle_up 0\n"));
+    folder.refuses("nodes list", "has no node");
+}

@@ -28,6 +28,10 @@ impl Till {
     }
 
     pub fn ask(&self, method_and_path: &str, body: &str) -> Value {
+        self.ask_for_text(method_and_path, body).parse().unwrap()
+    }
+
+    pub fn ask_for_text(&self, method_and_path: &str, body: &str) -> String {
         let request = format!(
             "{method_and_path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
              Authorization: Bearer {}\r\nContent-Type: application/json\r\n\
@@ -36,7 +40,7 @@ impl Till {
             body.len()
         );
         let response = http(&self.address, request.as_bytes());
-        response.split_once("\r\n\r\n").unwrap().1.parse().unwrap()
+        response.split_once("\r\n\r\n").unwrap().1.to_owned()
     }
 
     /// All of them, once there are `count`.

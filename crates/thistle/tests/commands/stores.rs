@@ -169,8 +169,11 @@ fn a_retired_nodes_backup_is_told_why_it_stays_out_and_lists_no_members() {
     let count = |field: &str| list[field].as_array().unwrap().len();
     assert_eq!((count("members"), count("away")), (7, 0));
 
-    nodes.drain(1..4);
-    folder.refuses("node members --dir n0", "only 4 of the 7");
+    nodes.drain(1..3);
+    folder.refuses("node members --dir n0", "2 members and 0 zones did not answer");
+    assert!(folder.run("node members --dir n0 --skip-silent").starts_with("address,amount"));
+    nodes.remove(1);
+    folder.refuses("node members --dir n0 --skip-silent", "only 4 of the 7");
 }
 
 fn origin(folder: &Folder, node: &str) -> Origin {

@@ -61,15 +61,14 @@ fn scene(market: &Market) -> (u8, [Vec<PublicKey>; 2]) {
     scenes.next().unwrap()
 }
 
-/// Waits until the nodes list a stalled cell at so many of a wallet's homes, and `hearers` have heard.
-fn await_listing(market: &Market, wallet: u8, count: usize, hearers: &[&Served]) {
-    let ((mut driver, mut host), homes) =
-        (market.fleet.connect(Side::Main).unwrap(), homes(market, wallet));
+/// Waits until the nodes list a stalled cell at so many of `addresses`, and `hearers` have heard.
+fn await_listing(market: &Market, addresses: &[Address], count: usize, hearers: &[&Served]) {
+    let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
     market.wait_until("the cells are listed", || {
         let client = host.client().with_patience(Duration::from_secs(1));
         let key = SecretKey::from_seed(&client.random_bytes()).public();
         let _ = driver.block_on(&mut host, client.peek(key)).unwrap();
-        homes.iter().filter(|home| client.stalls().contains(home)).count() == count
+        addresses.iter().filter(|it| client.stalls().contains(it)).count() == count
     });
     hearers.iter().for_each(|served| drop(served.full.get("/v1/balance").unwrap()));
 }
@@ -133,7 +132,7 @@ fn beside_a_stalled_home_every_server_bills_and_tells_of_each_sale_whatever_it_h
     first.stop().unwrap();
     std::fs::remove_dir_all(folder.join("first/store")).unwrap();
     let copies = ["seller/first", "seller/killed", "restored"].map(|it| market.restore(wallet, it));
-    await_listing(&market, wallet, 1, &[&market.customer]);
+    await_listing(&market, &homes(&market, wallet), 1, &[&market.customer]);
     pay(&market, &copies[0], "parts", 6);
     pay(&market, &copies[0], "early", 10);
     for (number, copy) in copies.iter().enumerate() {
@@ -198,7 +197,7 @@ fn with_two_homes_stalled_a_server_tells_of_sales_and_says_that_all_else_is_unkn
         bill(&shop, reference);
     }
     market.fleet.strike(FaultKind::Kill, &lost.concat()).unwrap();
-    await_listing(&market, wallet, 2, &[&market.customer, &shop]);
+    await_listing(&market, &homes(&market, wallet), 2, &[&market.customer, &shop]);
     pay(&market, &shop, "sold", 10);
     let told = completions(&market, &shop, 1);
     assert_eq!(status(&market, &shop, "sold"), "paid");
@@ -235,4 +234,39 @@ fn beside_a_stalled_inbox_a_server_still_knows_which_invoices_and_proofs_it_has(
     assert_fails(&shop.full, "/v1/invoices/never", None, 404, "no invoice");
     let proof = format!("/v1/proofs/{}", SecretKey::from_seed(&[1; 32]).public());
     assert_fails(&shop.full, &proof, None, 404, "no payment");
+}
+
+#[test]
+fn a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serving() {
+    let market = Market::with_nodes(30, None);
+    let genesis = Served::genesis_outputs(&[Amount(FORTUNE)])[0].key.address();
+    let spared = [&inboxes(&market, 0)[..], &[genesis]].concat();
+    let roster = market.fleet.roster();
+    let mut scenes = (2..=u8::MAX).filter_map(|wallet| {
+        let own = inboxes(&market, wallet);
+        let [one, other] = own.map(|inbox| roster.group(position_of(&inbox)));
+        let shared = one.members().iter().map(|seat| seat.key).filter(|it| other.contains(it));
+        let lost = Vec::from_iter(shared.take(3));
+        (lost.len() == 3
+            && count_stalled(&market, &spared, &lost) == 0
+            && count_stalled(&market, &homes(&market, 0), &lost) <= 1)
+            .then_some((wallet, lost))
+    });
+    let (payee, lost) = scenes.next().unwrap();
+    let to = address(&market.restore(payee, "payee"));
+    let (payer, health) = (&market.customer.full, |path| market.customer.full.call(path, None));
+    market.await_balance(&market.customer, FORTUNE);
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    await_listing(&market, &inboxes(&market, payee), 2, &[&market.customer]);
+    market.wait_until("it is well", || health("/health").unwrap().0 == 200);
+
+    let payment = json!({ "id": "waits", "to": to, "amount": 7 });
+    assert_eq!(payer.call("/v1/payments", Some(&payment)).unwrap().0, 504);
+    let is_overdue = |_: &_| health("/health").unwrap().1.to_string().contains("over a minute");
+    market.fleet.wait_until(Duration::from_secs(180), "it is overdue", is_overdue).unwrap();
+    assert_eq!(health("/health").unwrap().0, 503);
+    market.wait_until("it serves", || health("/health?only=serving").unwrap().0 == 200);
+
+    market.fleet.strike(FaultKind::Restart, &lost).unwrap();
+    market.wait_until("it is well again", || health("/health").unwrap().0 == 200);
 }

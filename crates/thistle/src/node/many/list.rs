@@ -64,6 +64,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let all = rows.iter().flat_map(|row| row.earned);
     let earned = earnings.map(|_| Amount(all.fold(0, |sum, it| it.0.saturating_add(sum))));
     format.print(&json!({"nodes": rows, "earned": earned}), render(&rows, earned))?;
+    ensure!(!rows.is_empty(), "{} has no node; is its volume mounted?", folder.0.display());
     let silent = rows.iter().filter(|row| row.phase.is_none()).count();
     ensure!(silent == 0, "{silent} of the {} nodes do not answer", rows.len());
     Ok(())
@@ -139,6 +140,6 @@ fn render(rows: &[Row], earned: Option<Amount>) -> String {
     }
     lines.extend(earned.map(|earned| format!("Together they have earned {earned} tokens.")));
     lines.extend(advised.iter().map(|(advice, names)| format!("{}: {advice}", names.join(", "))));
-    lines.extend(advised.is_empty().then(|| "Nothing to do.".into()));
+    lines.extend((advised.is_empty() && !rows.is_empty()).then(|| "Nothing to do.".into()));
     lines.join("\n")
 }
