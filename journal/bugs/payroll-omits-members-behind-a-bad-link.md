@@ -10,4 +10,4 @@
 
 **Cost.** A large fleet nearly always has a silent member, so its job needs that option, and a look at standard error.
 
-**Test.** The end of `a_backup_of_a_retired_node_stays_out_and_one_of_an_evicted_node_returns`, in `crates/thistle/tests/commands/stores.rs`.
+**Test.** The end of `a_retired_nodes_backup_is_told_why_it_stays_out_and_lists_no_members`, in `crates/thistle/tests/commands/stores.rs`.

@@ -241,14 +241,11 @@ fn a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serv
     let market = Market::with_nodes(30, None);
     let genesis = Served::genesis_outputs(&[Amount(FORTUNE)])[0].key.address();
     let spared = [&inboxes(&market, 0)[..], &[genesis]].concat();
-    let roster = market.fleet.roster();
     let mut scenes = (2..=u8::MAX).filter_map(|wallet| {
-        let own = inboxes(&market, wallet);
-        let [one, other] = own.map(|inbox| roster.group(position_of(&inbox)));
-        let shared = one.members().iter().map(|seat| seat.key).filter(|it| other.contains(it));
-        let lost = Vec::from_iter(shared.take(3));
-        (lost.len() == 3
-            && count_stalled(&market, &spared, &lost) == 0
+        let mut lost = inboxes(&market, wallet).map(|inbox| three_at(&market, inbox)).concat();
+        lost.sort();
+        lost.dedup();
+        (count_stalled(&market, &spared, &lost) == 0
             && count_stalled(&market, &homes(&market, 0), &lost) <= 1)
             .then_some((wallet, lost))
     });
