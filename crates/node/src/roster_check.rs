@@ -7,12 +7,12 @@
 //! Otherwise it must read each parent from a majority. A node that can do neither acknowledges no spend, although it is
 //! sealed. So the check also shows monitors where the node is of use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_handover::Handover;
-use thistle_overlay::{Cell, Group, GroupId};
+use thistle_overlay::{Cell, Group, GroupId, Seat};
 use thistle_protocol::pace::back_off;
 use thistle_protocol::{Message, Request, Time};
 
@@ -23,6 +23,8 @@ const RENEW_AFTER: Duration = Duration::from_secs(180);
 /// Rosters differ while a fact spreads, so a check may take several tries.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// After more, a node whose check has lapsed asks the members of all its cells, to see which answer.
+const USUAL_TRIES: u32 = 4;
 const _: () = assert!(RENEW_AFTER.as_secs() + 4 * LONGEST_PAUSE.as_secs() < HOLDS_FOR.as_secs());
 
 struct Round {
@@ -39,6 +41,8 @@ pub(crate) struct RosterCheck {
     ask_at: Time,
     round: Option<Round>,
     asked_at: Time,
+    /// Since the last check that passed.
+    tries: u32,
     /// Those who have not answered the last try, and those of them who had not answered the one before.
     awaited: BTreeSet<PublicKey>,
     silent: BTreeSet<PublicKey>,
@@ -89,16 +93,19 @@ impl RosterCheck {
         });
         self.ask_at = now + back_off(FIRST_PAUSE, round.tries, LONGEST_PAUSE);
         round.tries += 1;
-        let (id, mut groups) = (round.id, vec![group]);
-        if self.holds_until <= now && round.tries > 1 {
-            groups.extend(sealed_cells(shared).map(|cell| shared.roster().group(cell.first())));
+        self.tries += 1;
+        let unconvinced = group.members().iter().filter(|seat| !round.agreeing.contains(&seat.key));
+        let (id, mut asked) = (round.id, Vec::from_iter(unconvinced.map(Seat::peer)));
+        if !self.holds(now) && self.tries > USUAL_TRIES {
+            let groups = sealed_cells(shared).map(|cell| shared.roster().group(cell.first()));
+            groups.for_each(|group| asked.extend(group.members().iter().map(Seat::peer)));
+            asked.sort_unstable_by_key(|peer| peer.key);
+            asked.dedup();
         }
-        let members = groups.iter().flat_map(Group::members);
-        let mut asked = BTreeMap::from_iter(members.map(|seat| (seat.key, seat.peer())));
-        asked.remove(&shared.key);
-        self.silent = std::mem::replace(&mut self.awaited, asked.keys().copied().collect());
+        asked.retain(|peer| peer.key != shared.key);
+        self.silent = std::mem::replace(&mut self.awaited, asked.iter().map(|it| it.key).collect());
         self.asked_at = now;
-        for peer in asked.into_values() {
+        for peer in asked {
             shared.outbox.send_now(peer, Message::request(id, GroupId::NONE, Request::RosterSum));
         }
     }
@@ -113,7 +120,7 @@ impl RosterCheck {
         }
         if group.count(|key| round.agreeing.contains(key)) >= shared.network.quorum().witnesses() {
             (self.holds_until, self.ask_at) = (round.began + HOLDS_FOR, round.began + RENEW_AFTER);
-            self.round = None;
+            (self.round, self.tries) = (None, 0);
             self.awaited.clear();
             self.silent.clear();
         }
