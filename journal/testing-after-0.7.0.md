@@ -1,0 +1,21 @@
+# Testing after 0.7.0
+
+Independent testers (models) had the programs, the promises and the known bugs. Each find has a file in [`bugs/`](bugs).
+
+| Part | Programs | Finds | What held |
+|---|---|---|---|
+| The core | 0.7.0 | 2, with one cause: a request to return could not be withdrawn | Three storms and four stalls with churn |
+| The clients, with a record | 0.7.0 | 8, none of which lost or repeated a payment by itself | About 15,000 recorded payments. The library, burns and liars were not run |
+| The operator's tools | 0.7.0 | 5, the worst a following audit that said `sound` over unread spends | 93 audits under faults, and fleets at `f` of 1 and 6 |
+| The gate, sweeps and repeats | `8f09099d` | 5, of which 3 were new and on the safe side | About 1,600 raced bills, some beside a copy of 0.7.0 |
+| Tokens, limits, files and stores | `8f09099d` | 2, both in new guards | 1,357 restarts with no false alarm. Under liars a following audit took 478 MiB |
+
+## Leads that nobody has followed
+
+- A `sync` took over 20 s beside a stall while 1,000 rows arrived. A slow copy needed 19 s to recover from loss.
+- Churn beside a frozen cell cuts patches ever finer: 114 in a model, and reports stop at 256.
+- A following audit's rounds may grow without bound beside a frozen cell. A node's own look-up of named seeds may stick to a gateway.
+- A payout that is still uploading its rows has no claim against a sweep. A payment of all under a caller's id still waits for frozen coins.
+- A limited token can void a desk's plan by its id, and its tiny payment to a held payout's payee gets the approval refused.
+- `ADDRESS,Studio,54,7.5,1003` under `address,name,amount,invoice,memo` pays 54.
+- A later id of a request (`request-…-2`) that is posted to a server of 0.7.0 pays twice, if a third id has paid the request since.
