@@ -139,6 +139,16 @@ fn the_last_in_line_comes_in_although_all_before_it_are_down() {
 
 #[test]
 fn a_crowd_that_is_already_in_stands_aside() {
+    crowd_stands_aside(false);
+}
+
+/// As after an upgrade from a release that kept no board.
+#[test]
+fn so_does_one_that_restarts_on_a_common_empty_board() {
+    crowd_stands_aside(true);
+}
+
+fn crowd_stands_aside(shares_boards: bool) {
     let mut scene = Scene::of(plan(1));
     scene.world.shares_boards = false;
     let loss = scene.world.filter(|envelope| match envelope.message {
@@ -150,6 +160,7 @@ fn a_crowd_that_is_already_in_stands_aside() {
     world.run_for(30 * SOON);
     assert_eq!(members(world, &large).len(), 30);
     world.lift(loss);
+    world.shares_boards = shares_boards;
     large.iter().for_each(|node| world.restart(*node));
     world.run_for(12 * SOON);
     assert_eq!(crowd(world, &large), 2);

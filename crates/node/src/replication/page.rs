@@ -227,10 +227,14 @@ impl Page {
         peer: PublicKey,
         is_urgent: bool,
     ) -> Result {
+        // Once little is left of a long page, a seal waits for it as for a short one. A newcomer's cells pause
+        // meanwhile, so it would rather fetch a batch twice.
+        let is_entering = shared.now < common.hearing_by;
+        let little = if is_entering { fetch::MAX_ENTRIES } else { FEW };
+        let is_long = self.is_bulk && (!is_urgent || self.open.len() > little);
         // Another page copy's source may lie, or hold a different version, and each such turn would
         // cost a seal one more round trip.
-        let is_patient =
-            shared.now < self.patient_until(shared, &peer) && (self.is_bulk || !is_urgent);
+        let is_patient = shared.now < self.patient_until(shared, &peer) && (is_long || !is_urgent);
         let (mut batch, mut left, mut bytes, mut needs_holders) =
             (Vec::new(), Vec::new(), 0, false);
         for open in self.open.drain(..std::mem::take(&mut self.sifted)) {
@@ -245,7 +249,7 @@ impl Page {
         }
         left.into_iter().rev().for_each(|open| self.open.push_front(open));
         if !batch.is_empty() {
-            let reads_all_logs = self.is_bulk || is_urgent && !self.is_awaited;
+            let reads_all_logs = is_long || is_urgent && !self.is_awaited;
             let haste = Haste { is_urgent, reads_all_logs };
             self.fetch = Some(Fetch::start(shared, common, peer, batch, haste, needs_holders)?);
         }

@@ -145,6 +145,17 @@ fn a_restored_copy_lets_no_payer_date_a_payment_before_the_last_income_or_close_
 }
 
 #[test]
+#[should_panic(expected = "the payer has dated it")] // Known bug: payers-clock-dates-a-receipt-a-year-back
+fn no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let restored = crate::junk::open_on(&mut town, 2, 400, MemoryStore::new());
+    town.sync(&restored);
+    assert_eq!(restored.history()[0].unix_ms / DAY_MS, 400, "the payer has dated it");
+}
+
+#[test]
 fn that_order_does_not_hold_up_a_sync_of_more_notes_than_it_tries_at_once() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), crate::restoring::watch_only(&mut town, 2));

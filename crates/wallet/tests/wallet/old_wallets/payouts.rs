@@ -400,8 +400,10 @@ fn a_row_whose_old_slot_is_silent_is_neither_paid_nor_dropped_until_it_answers()
         assert_eq!(pay(town, &copy, &wages(&bob), NAME, true), Ok(vec![Status::Unknown]));
         let refusal = command(town, &copy, &corrected, NAME, (Aim::Amend, true));
         assert!(matches!(refusal, Err(Objection::TooLate { .. })), "{refusal:?}");
-        let refusal = pay(town, &copy, &corrected, "fix", true);
-        assert!(matches!(refusal, Err(Objection::Committed { .. })), "{refusal:?}");
+        for again in [false, true] {
+            let refusal = pay(town, &copy, &corrected, "fix", again);
+            assert!(matches!(refusal, Err(Objection::Committed { .. })), "{refusal:?}");
+        }
         town.reopen(&lost);
         assert_eq!(pay(town, &copy, &wages(&bob), NAME, false), Ok(vec![status]));
         assert_eq!(takings(town, &bob), ["wages"]);

@@ -804,7 +804,7 @@ fn rescue_beside_an_unknown_spend(fate: fn() -> Verdict) {
     });
     scene.town.world.lift(held);
     let report = scene.rescue(&words);
-    assert!(report.withheld.0 >= 2000 && report.moved.0 + report.withheld.0 == 7000, "{report:?}");
+    assert_eq!((report.moved.0, report.withheld.0), (5000, 2000), "{report:?}");
     scene.town.world.lift(apart);
     let folder = survivor(&mut scene, false);
     expect_all(&scene.rescue(&folder), 7000 - 1500);
@@ -834,8 +834,7 @@ fn a_coin_with_a_silent_member_is_moved_only_at_the_owners_risk() {
         false => Verdict::Pass,
     });
     let RescueReport { moved, withheld, at_risk, .. } = scene.rescue(&words);
-    assert!(at_risk.0 >= 2000 && withheld == at_risk, "it might have burnt");
-    assert_eq!(moved.0 + withheld.0, 7000);
+    assert_eq!((moved.0, withheld.0, at_risk.0), (5000, 2000, 2000), "it might have burnt");
     assert_eq!(scene.rescue_at_risk(&words).moved, Amount(7000));
 }
 

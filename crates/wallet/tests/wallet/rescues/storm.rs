@@ -10,6 +10,7 @@ use thistle_client::{Reading, SHORT_LINGER, Settled};
 use thistle_crypto::hash;
 use thistle_money::WalletKeys;
 use thistle_store::MemoryStore;
+use thistle_wallet::Kind;
 use thistle_wallet::payout::{Aim, Payout};
 use thistle_world::{Filter, PATIENCE};
 
@@ -275,6 +276,11 @@ fn storm(number: u64) -> bool {
     if is_cut_short {
         storm.pay_untold();
     }
+    let taken_in = storm.copies.each_ref().map(|copy| {
+        let income =
+            copy.history().into_iter().filter(|it| matches!(it.kind, Kind::Received { .. }));
+        income.map(|it| it.amount.0).sum::<u64>()
+    });
     for at in 0..2 {
         storm.town.crash(&storm.copies[at]);
     }
@@ -301,8 +307,12 @@ fn storm(number: u64) -> bool {
     assert!(left <= income - gone, "it counts spent coins as left: {case}");
     let knows_all =
         !(report.lacks_records || report.has_stalled_records || report.unknown_notes > 0);
+    let placed = moved.0 + paid.0 + unfinished.0 + frozen.0 + withheld.0;
+    // Most storms stall an inbox too, which hides nothing that the folder has taken in.
+    if let Some(known) = taken_in.get(store).filter(|_| !report.lacks_records) {
+        assert!(placed + unknown.0 >= *known, "of {known}, money is in no field: {case}");
+    }
     if knows_all {
-        let placed = moved.0 + paid.0 + unfinished.0 + frozen.0 + withheld.0;
         assert!((placed..=placed + unknown.0).contains(&income), "money is in no field: {case}");
     }
 
