@@ -10,5 +10,6 @@
 It now goes back no further than the log's last income or [close](../closed-days.md). If the log has neither, the payer's clock is the only witness, and is believed.
 
 **Test.** `a_restored_copy_lets_no_payer_date_a_payment_before_the_last_income_or_close_in_the_log`, in `crates/wallet/tests/wallet/dates.rs`.
+`no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked` shows the case that is open again, and is expected to fail.
 
 **Cost.** What an upgraded store's first sync collects is dated as 0.5.0 dated it.

@@ -15,3 +15,6 @@
 **What remains.** A request that is made while the date is over a day ahead is judged by that date. A server cannot tell it from one after a day of rest.
 
 [One clock](../the-clock-of-daily-limits.md) has since replaced this fix and its tests.
+
+**Open again,** in one case. An idle boot in which both the machine's date and the nodes' are a day ahead erases the tally, also for later boots with right dates.
+`an_idle_boot_under_two_wrong_dates_changes_no_later_allowance` is expected to fail.
