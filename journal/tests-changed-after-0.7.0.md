@@ -1,7 +1,7 @@
 # Tests that changed after 0.7.0
 
 A fault test's limits, timing, workload and seed may not be changed to get a pass, and a wrong test is replaced by one as strict.
-An independent reviewer (a model) read every line that tests, checkers, mutants, the simulator and the lab lost from 7a437386 to LAST, and the changes to `docs/promises.md`.
+An independent reviewer (a model) read every line that tests, checkers, mutants, the simulator and the lab lost from 7a437386 to 367e9a84, and the changes to `docs/promises.md`.
 It ran the tests marked †, and judged the others by reading. Its own changes, which the verdicts name, have had no second reader.
 
 | Test | What changed | Verdict |
@@ -45,6 +45,7 @@ It ran the tests marked †, and judged the others by reading. Its own changes, 
 | **Checkers, simulator and mutants** | | |
 | An audit's unread cells, in both checkers | The recorded faults must explain them | Stricter |
 | The simulator's bare words and lost copies | Two excuses are deleted, with their own tests | Stricter |
+| `Trial::mark_alone` † | Unchanged, but a restart no longer lost the witness, so its scripts had no lone mark and one failed | Mended by the reviewer: it deletes the witness, as `lone_marks` does |
 | The town's treasurers; the lab's players | `--again` only after a refusal, and slips; deputies' spends are read back | Stricter. No day requires `refused_slips` above 0 |
 | Users' copies of folders | Leave out sockets | As strict |
 | Mutants | Patterns follow the code. `log-plain-entry-uncounted` names another test | As strict. None was deleted |

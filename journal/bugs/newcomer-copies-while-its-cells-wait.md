@@ -15,7 +15,7 @@ A note that had been cleared was thus asked of one neighbour after another, a ro
 | Before the fix | 4 to 63 | 4 | 11.6 |
 | 32 at every node | 4 to 243 | 1 | 10.4 |
 | 128 at every node | 4 to 123 | 0, but a restarted node fetches 24% twice | 9.5 |
-| **The fix** | 4 to 243 | RESULT |
+| **The fix** | 4 to 243 | 0 | 9.4 |
 
 **Tests.** That test, with its limit and seeds as in 0.7.0, and `so_does_one_that_has_much_left_to_copy`, in `crates/wallet/tests/wallet/handovers.rs`. Without the fix, seeds 6, 16, 38 and 42 fail.
 

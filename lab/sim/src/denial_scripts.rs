@@ -7,7 +7,7 @@ use thistle_liar::Tactic;
 use thistle_money::Spend;
 use thistle_protocol::Message;
 use thistle_protocol::replication::{self, Answer};
-use thistle_store::MemoryStore;
+use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::{Id, Verdict};
 
 use crate::failure::{Checked, require};
@@ -15,6 +15,9 @@ use crate::oracle::record;
 use crate::recovery::REPAIR_LIMIT;
 use crate::scripts::SCENE;
 use crate::trial::Trial;
+
+/// Where a node keeps the witnesses of its marks.
+const WITNESSES: Table = Table(26);
 
 /// Two members and the liar save a spend, and one of the two is evicted. The new group has only its word.
 pub fn inherited_denial(trial: &mut Trial) -> Checked {
@@ -183,8 +186,12 @@ impl Trial {
     pub fn mark_alone(&mut self, marker: Id, spend: &Spend) -> Checked {
         let gag = self.silence(vec![marker]);
         self.offer(marker, spend);
-        // It would store the witness a second later.
         self.run_for(Duration::from_secs(1))?;
+        // Release 0.7.0 had yet to store it, so a crash lost it.
+        self.world.crash(marker);
+        let mut disk = self.world.disk(marker);
+        disk.delete(WITNESSES, &spend.address().0.0);
+        disk.sync().expect("a disk in memory does not fail");
         self.restart(marker);
         self.run_for(SCENE)?;
         self.lift(gag);
