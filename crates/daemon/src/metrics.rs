@@ -125,14 +125,16 @@ pub fn listen(
 fn answer(mut socket: &TcpStream, page: impl FnOnce() -> Option<Vec<Sample>>) -> io::Result<()> {
     socket.set_read_timeout(Some(PATIENCE))?;
     socket.set_write_timeout(Some(PATIENCE))?;
-    let path = read_request(socket, |bytes| {
+    let request = read_request(socket, |bytes| {
         let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
         let mut request = httparse::Request::new(&mut headers);
         let is_complete = request.parse(bytes).map_err(io::Error::other)?.is_complete();
-        let path = request.path.filter(|_| request.method == Some("GET"));
-        Ok(is_complete.then(|| path.unwrap_or_default().to_owned()))
+        let is_head = request.method == Some("HEAD");
+        let target = request.path.filter(|_| is_head || request.method == Some("GET"));
+        let path = target.and_then(|it| it.split('?').next());
+        Ok(is_complete.then(|| (path.unwrap_or_default().to_owned(), is_head)))
     });
-    let (code, body) = match path.as_deref() {
+    let (code, body) = match request.as_ref().map(|(path, _)| path.as_str()) {
         Ok(path @ ("/metrics" | "/health")) => match page() {
             Some(samples) if path == "/metrics" => ("200 OK", render(samples)),
             Some(samples) => match ailments(&samples) {
@@ -145,6 +147,7 @@ fn answer(mut socket: &TcpStream, page: impl FnOnce() -> Option<Vec<Sample>>) ->
         Err(_) => ("400 Bad Request", "this is not a short HTTP request\n".into()),
     };
     let length = body.len();
+    let body = if request.is_ok_and(|(_, is_head)| is_head) { "" } else { &body };
     let response = format!(
         "HTTP/1.1 {code}\r\nContent-Type: text/plain; version=0.0.4\r\n\
          Content-Length: {length}\r\nConnection: close\r\n\r\n{body}"

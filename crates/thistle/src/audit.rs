@@ -14,6 +14,7 @@ pub fn run(args: Args) -> Result<()> {
     if !args.follow {
         return thistle_audit::run(args);
     }
+    thistle_daemon::outlive_hangups()?;
     let last = Arc::new(Mutex::new((Round::default(), Instant::now())));
     let shown = Arc::clone(&last);
     let page = move || {

@@ -60,12 +60,16 @@ impl Cluster {
         Ok(Self::of(folder, founders.len(), claim))
     }
 
-    /// Has the nodes go on from their stores if the whole network was copied. None of them then
-    /// belongs with a newer store of another.
+    /// Has the nodes go on from their stores if the whole network was copied, or last run by 0.5.0.
+    /// None of them then belongs with a newer store of another.
     pub fn follow_move(&self) -> Result<()> {
         // A node that has retired, or cannot start, has no say.
         let nodes = self.nodes.iter().flat_map(NodeDirectory::open);
-        let origins = Vec::from_iter(nodes.flat_map(|it| it.store_origin().map(|from| (it, from))));
+        let origin = |node: &NodeDirectory| match NodeDirectory::was_run_by_0_5_0(node.path()) {
+            true => Ok(Origin::Copy),
+            false => node.store_origin(),
+        };
+        let origins = Vec::from_iter(nodes.flat_map(|it| origin(&it).map(|from| (it, from))));
         if origins.iter().all(|(_, origin)| *origin != Origin::Original) {
             let mut copies = origins.iter().filter(|(_, origin)| *origin == Origin::Copy);
             copies.try_for_each(|(node, _)| node.note_moved())?;

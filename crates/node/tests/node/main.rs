@@ -27,6 +27,7 @@ mod leaving;
 mod levels;
 mod lone_marks;
 mod long_cells;
+mod long_inboxes;
 mod long_storms;
 mod machines;
 mod narrow_links;

@@ -71,6 +71,8 @@ mod support;
 mod sweeps;
 mod treasurer;
 mod turnover;
+#[cfg(target_os = "linux")]
+mod unattended;
 mod undecided_notes;
 #[cfg(target_os = "linux")]
 mod untold;

@@ -55,6 +55,7 @@ mod requests;
 mod rescues;
 mod restoring;
 mod round_trips;
+mod rushes;
 mod settling;
 mod slow_disks;
 mod soaking;

@@ -66,6 +66,10 @@ pub fn plain(to: &Holder, units: u64) -> Payment {
 impl Town {
     /// `grants` are the genesis coins: a wallet's name, and an amount.
     pub fn new(world_seed: u64, nodes: usize, grants: &[(u32, u64)]) -> Town {
+        Town::of(Plan { seed: world_seed, nodes, ..Plan::default() }, grants)
+    }
+
+    pub fn of(plan: Plan, grants: &[(u32, u64)]) -> Town {
         let outputs = (0..).zip(grants).map(|(index, &(name, units))| {
             WalletKeys::from_seed(&seed(name).0).view().own_output(
                 Source::Genesis,
@@ -73,8 +77,7 @@ impl Town {
                 Amount(units),
             )
         });
-        let plan = Plan { seed: world_seed, nodes, outputs: outputs.collect(), ..Plan::default() };
-        let mut world = World::found(plan);
+        let mut world = World::found(Plan { outputs: outputs.collect(), ..plan });
         world.settle();
         world.set_links(Links {
             delay: ROUND_TRIP / 2,

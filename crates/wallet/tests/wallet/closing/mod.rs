@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use thistle_books::DAY_MS;
 use thistle_money::{OneTimeKey, WalletKeys};
-use thistle_protocol::Request;
+use thistle_protocol::{Level, Request};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Clock, Config, DeskKey, Incomplete, Kind, Place, SendError, Wallet};
+use thistle_world::Plan;
 
 use crate::freshness::drop_requests;
 use crate::town::{Holder, Town, named, plain, seed};
@@ -193,6 +194,37 @@ fn a_day_is_closed_only_once_it_has_ended_here_and_at_the_nodes() {
     set_clocks(today, 9);
     town.send(&shop, plain(&payer, 1)).unwrap();
     assert_eq!(shop.history()[1].unix_ms, WALL_MS.get(), "the fast clock has closed later days");
+}
+
+#[test]
+#[should_panic(expected = "the fast clock has closed later days")] // Known bug: fast-clock-closes-days-at-level-1
+fn a_fast_clock_closes_no_day_early_at_level_1_either() {
+    let plan = Plan { seed: 1, nodes: 7, level: Level(1), ..Plan::default() };
+    let mut town = Town::of(plan, &[(SHOP, 1000)]);
+    let today = town.world.date().as_secs() * 1000 / DAY_MS;
+    set_clocks(today, 9);
+    let (shop, payee) = (town.create(SHOP), town.create(PAYER));
+    let shop = with_clock(&mut town, &shop, RIGHT);
+    set_clocks(today + 400, 0);
+    town.sync(&shop);
+    let statement = closing(&mut town, &shop, today + 30);
+    set_clocks(today, 9);
+    town.send(&shop, plain(&payee, 1)).unwrap();
+    let day = shop.history()[1].unix_ms / DAY_MS;
+    assert_eq!(day, today, "the fast clock has closed later days: {statement:?}");
+}
+
+#[test]
+#[should_panic(expected = "the payer's clock is believed")] // Known bug: first-income-takes-any-past-date
+fn a_restored_copy_with_an_empty_log_does_not_date_income_a_year_back() {
+    set_clocks(500, 12);
+    let mut town = Town::new(1, 7, &[(PAYER, 1000)]);
+    let (payer, lost) = (town.create(PAYER), copy(&mut town, Role::Seed));
+    town.crash(&lost);
+    let payer = with_clock(&mut town, &payer, Clock::Wall(|| WALL_MS.get() - 400 * DAY_MS));
+    town.send(&payer, plain(&lost, 60)).unwrap();
+    let day = copy(&mut town, Role::Seed).history()[0].unix_ms / DAY_MS;
+    assert_eq!(day, 500, "the payer's clock is believed");
 }
 
 #[test]
