@@ -17,6 +17,7 @@ from copies import runs as copies
 from history.check import check
 from history.events import History, HistoryError
 from lab import runs
+from routes import runs as routes
 from town import runs as town
 from user import drive
 from verdict import Verdict
@@ -98,7 +99,7 @@ def main() -> bool:
         return check_file(options.history)
     every = upgrades(options.released, options.programs.resolve() / "thistle")
     short: list[Job] = [town.LONG[0], copies.LONG[0], *drive.SHORT, *runs.SHORT]
-    every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
+    every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *routes.LONG, *runs.LONG]
     jobs = every if options.long else short
     if options.only:
         by_name = {job.name: job for job in every}

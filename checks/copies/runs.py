@@ -14,7 +14,7 @@ from copies.rules import check
 from user.fleet import Fleet
 from user.market import Market
 from user.people import Owner
-from user.program import Program, StuckError
+from user.program import Entry, Program, StuckError
 from user.stage import Stage
 from user.wires import Wires
 from verdict import Verdict, Violation
@@ -27,6 +27,7 @@ class Story:
     name: str
     nodes: int
     tell: Callable[[Stage, Callable[[Callable[[str], Owner]], Town]], None]
+    judge: Callable[[list[Entry]], Verdict] = check
 
 
 LONG = [
@@ -66,4 +67,4 @@ def _play(story: Story, path: Path, folder: Path, seed: int) -> Verdict:
         for town in towns:
             town.close()
         fleet.close()
-    return check(program.record)
+    return story.judge(program.record)

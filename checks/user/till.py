@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from copy import copy as shallow_copy
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any, cast
 
@@ -59,6 +60,15 @@ class Till:
         down = (KILLED, None, "the server is down")
         code, answer, error = self._call(path, body, patience_s) if is_up else down
         return self._record(kind, about | {"was_up": is_up}, start_s, path, code, answer, error)
+
+    def bearing(self, token: str) -> "Till":
+        """A client with another of the server's tokens, for one request: a restore replaces them."""
+        client = shallow_copy(self)
+        # The file is missing only while the server is down.
+        with suppress(FileNotFoundError):
+            client._token = ""
+            client._token = (self._shop / f"{token}.token").read_text().strip()
+        return client
 
     def events(self, **about: object) -> list[dict[str, Any]] | None:
         """The whole list, if one run of the server gave all its pages."""
