@@ -5,7 +5,8 @@
 //!
 //! ```text
 //! salvage the log ─► claim the notes ─► survey ─► end the open transactions ─► sweep
-//!                                         ^────────── their change ─────────┘
+//!                           ^             ^────────── their change ─────────┘      │
+//!                           └──────────────────── notes that came meanwhile ───────┘
 //! ```
 //!
 //! `survey` reads every coin's key before anything is signed, `sweep` moves the coins that are free, and `report`
@@ -15,6 +16,8 @@ mod report;
 mod survey;
 mod sweep;
 mod theft;
+
+use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
 use thistle_books::{InvalidPayment, MAX_ADDRESSES, Stage, WalletError};
@@ -31,6 +34,8 @@ pub use report::{RescueReport, UnpaidPayout, Untold};
 use survey::Survey;
 
 const NEXT_ADDRESSES: u32 = 16;
+/// Steady income must not keep a rescue from ending.
+const MAX_LATE_ROUNDS: u32 = 3;
 const LISTINGS_IN_FLIGHT: usize = 64;
 
 /// Whether a rescue sweeps the coins that might burn: see [`RescueReport::at_risk`].
@@ -101,12 +106,16 @@ impl Rescue {
             this.watching.go_offline();
             this.log.abandon();
             this.durable().await?;
-            let mut report = this.move_coins(to, keys, risk).await?;
-            while this.find_addresses(&mut report).await? {
-                report = this.move_coins(to, keys, risk).await?;
+            let mut late_rounds = 0..MAX_LATE_ROUNDS;
+            loop {
+                let mut report = this.move_coins(to, keys, risk).await?;
+                if this.find_addresses(&mut report).await?
+                    || this.find_late_coins(&mut report).await? && late_rounds.next().is_some()
+                {
+                    continue;
+                }
+                return Ok(this.durable().await.map(|()| report)?);
             }
-            this.durable().await?;
-            Ok(report)
         })
         .await
     }
@@ -147,6 +156,23 @@ impl Rescue {
         }
         last.inspect(|number| self.books.borrow_mut().expect_address(*number));
         Ok(last.is_some())
+    }
+
+    /// Takes in what has come since the notes were claimed, such as a payment to itself that the survey has finished,
+    /// and counts it as unfinished. Whether there is any.
+    async fn find_late_coins(&self, report: &mut RescueReport) -> Result<bool> {
+        let known = BTreeSet::from_iter(self.coins()?.into_iter().map(|it| it.key));
+        match self.claim_notes().await {
+            Err(WalletError::Unavailable) => report.has_stalled_records = true,
+            claimed => claimed?,
+        }
+        report.unknown_notes = report.unknown_notes.max(self.receiving.count_unknown());
+        report.has_stalled_records |= self.receiving.hides_records();
+        let mut late = self.coins()?;
+        late.retain(|it| !known.contains(&it.key));
+        let Amount(units) = &mut report.unfinished;
+        late.iter().for_each(|it| *units = units.saturating_add(it.amount.0));
+        Ok(!late.is_empty())
     }
 
     pub fn needs_rescue(&self) -> bool {
@@ -191,11 +217,14 @@ impl Rescue {
         if !self.is_imported()? {
             return Err(WalletError::UnreadPages);
         }
-        let (search, receiving) = (Search::new(&self.watching), &self.receiving);
-        receiving.find_treasury()?;
-        search.take_new_notes().await?;
-        receiving.retry(receiving.waiting_claims()?).await?;
-        self.heed_stalls().map(|()| has_log)
+        self.receiving.find_treasury()?;
+        self.claim_notes().await.map(|()| has_log)
+    }
+
+    async fn claim_notes(&self) -> Result<()> {
+        Search::new(&self.watching).take_new_notes().await?;
+        self.receiving.retry(self.receiving.waiting_claims()?).await?;
+        self.heed_stalls()
     }
 
     /// Finishes these open transactions, for as long as some keep ending.

@@ -37,6 +37,44 @@ fn a_payee_whose_inboxes_take_no_note_is_named_with_a_note() {
 }
 
 #[test]
+fn a_payment_to_itself_that_the_rescue_finishes_is_moved_or_named() {
+    let mut scene = Scene::new();
+    drop_requests(&mut scene.town, &scene.owner, |it| {
+        matches!(it, Request::Post { .. } | Request::Write { .. })
+    });
+    ask_and_give_up(&mut scene.town, &scene.owner, named("own", &scene.owner, 7000));
+    scene.town.world.run_for(5 * SECOND);
+    let owner = scene.reopened();
+    scene.freeze();
+    let report = scene.rescue_at_risk(&owner);
+    assert_eq!(report.paid.0, 7000, "it is not finished: {report:?}");
+    assert_eq!(report.moved.0 + report.frozen.0, 7000, "it is left behind: {report:?}");
+}
+
+#[test]
+fn income_that_comes_during_a_rescue_is_moved() {
+    let mut scene = Scene::new();
+    scene.freeze();
+    let (owner, to) = (scene.reopened(), scene.heir.wallet.address());
+    let (id, has_signed) = (owner.id, Rc::new(Cell::new(false)));
+    let seen = Rc::clone(&has_signed);
+    let held = scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { .. }) if it.from == id => {
+            seen.set(true);
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let wallet = owner.wallet.clone();
+    let rescue = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
+    assert!(scene.town.world.run_until(120 * SECOND, |_| has_signed.get()));
+    scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap();
+    scene.town.world.lift(held);
+    let report = scene.town.world.finish(rescue).unwrap();
+    assert_eq!(report, RescueReport { moved: Amount(7500), ..Default::default() });
+}
+
+#[test]
 fn a_folder_that_hears_no_home_lacks_records() {
     let mut scene = Scene::new();
     let (last, owner) = (scene.homes[2], scene.reopened());
