@@ -123,7 +123,7 @@ pub mod local {
     pub use crate::secret::{Secret, new_seed, seed_words, unwrapped};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};
-    pub use crate::sweeps::{amount_under, has_found_all, sweep_as};
+    pub use crate::sweeps::{amount_under, sweep_as};
     pub use crate::treasury::{end_payout, list_payouts};
     pub use crate::vault::{Passphrase, composed};
 }

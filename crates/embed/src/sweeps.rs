@@ -8,8 +8,8 @@ use thistle_client::Client;
 use thistle_money::{Amount, WalletAddress};
 use thistle_protocol::Time;
 use thistle_wallet::{
-    Asking, Balance, Leaving, OrderState, Payee, Payment, Receipt, Recipient, SendError, Sweep,
-    Wallet, WalletError,
+    Asking, Leaving, OrderState, Payee, Payment, Receipt, Recipient, SendError, Sweep, Wallet,
+    WalletError,
 };
 
 use crate::calls::sync;
@@ -57,11 +57,6 @@ pub async fn amount_under(wallet: &Wallet, id: &str) -> Result<Option<Amount>, W
     Ok(wallet.look_at_id(id).await?.paid())
 }
 
-/// Whether a look has found all that any could. A stalled cell and a cheat's note may last for good.
-pub fn has_found_all(wallet: &Wallet, balance: Balance) -> bool {
-    balance.complete || balance.has_stalled_records || wallet.lacks_only_undecided_notes()
-}
-
 /// A call's payments, on the wallet's thread, with one deadline for all of its steps.
 struct Payer {
     wallet: Wallet,
@@ -102,10 +97,14 @@ impl Payer {
             return self.send(pay, amount).await;
         }
         let _turn = self.in_time(self.turns.take(TURN.to_owned())).await?;
-        let balance = self.in_time(wallet.checked_balance(self.patience())).await?;
+        let mut balance = self.in_time(wallet.checked_balance(self.patience())).await?;
+        if balance.has_stalled_records && !wallet.is_all_in_reach(balance) {
+            // A look ends as soon as a stall is in its way, and a search does not.
+            balance = self.in_time(wallet.refresh()).await?.map_or(balance, |it| it.balance);
+        }
         let amount = match self.earlier_amount(&pay.id).await? {
             Some(amount) => amount,
-            None if !has_found_all(wallet, balance) => return Err(Error::Unavailable),
+            None if !wallet.is_all_in_reach(balance) => return Err(Error::Unavailable),
             None => match wallet.free_funds(Leaving::PaymentsAndPayouts)? {
                 free if free > pay.keep => Amount(free.0 - pay.keep.0),
                 _ => return Err(Error::InvalidRequest("the wallet has nothing to send".into())),
@@ -163,7 +162,7 @@ impl Handle {
         self.with_payer(async move |mut payer| {
             let patience = payer.patience();
             let report = sync(&payer.wallet, &payer.client, patience).await?;
-            if !has_found_all(&payer.wallet, report.balance) {
+            if !payer.wallet.is_all_in_reach(report.balance) {
                 return Err(Error::Unavailable);
             }
             payer.deadline = payer.client.now() + patience;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use thistle_crypto::hash;
-use thistle_embed::local::{Directory, amount_under, check_desk, has_found_all, unix_ms};
+use thistle_embed::local::{Directory, amount_under, check_desk, unix_ms};
 use thistle_embed::{Error, PlanningError};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
@@ -583,7 +583,7 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
         return Ok(amount);
     }
     ensure!(
-        has_found_all(&session.wallet, balance),
+        session.wallet.is_all_in_reach(balance),
         "the balance could not be brought up to date, so no new payment was begun; run this \
          again later, or give an amount"
     );

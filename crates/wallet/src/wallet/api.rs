@@ -446,6 +446,10 @@ forward! {
     /// later payments, or of the [amounts](Wallet::balance).
     pub fn was_up_to_date(&self) -> bool;
 
+    /// Whether the look or sync that has just given this balance has found all that any could. A stalled cell and a
+    /// cheat's note may hide more for good.
+    pub fn is_all_in_reach(&self, balance: Balance) -> bool;
+
     /// Whether nothing but cheats' undecided notes keeps this copy from being up to date. They may do so for good.
     pub fn lacks_only_undecided_notes(&self) -> bool;
 

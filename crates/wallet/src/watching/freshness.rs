@@ -160,6 +160,12 @@ impl Watching {
         self.knows(&Scope::Coins, self.freshness.knows_the_past())
     }
 
+    pub fn is_all_in_reach(&self, balance: Balance) -> bool {
+        balance.complete
+            || balance.has_stalled_records && self.has_found_all()
+            || self.lacks_only_undecided_notes()
+    }
+
     pub fn lacks_only_undecided_notes(&self) -> bool {
         self.receiving.has_undecided(None)
             && self.has_found_all()

@@ -116,6 +116,36 @@ fn so_does_a_stalled_spare() {
     assert!(!has_all_receipts(&mut town, &command));
 }
 
+#[test]
+fn a_stalled_inbox_does_not_excuse_a_payment_that_had_no_answer() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let payers = [records(&town, 1), vec![town.world.genesis().output(0).unwrap().0.key.address()]];
+    let stall = |town: &Town, name| inboxes(town, name, 0)[1];
+    let is_apt = |name: &u32| {
+        let kept = [&payers.concat()[..], &records(&town, *name)[..4]].concat();
+        are_apart(&town, &[stall(&town, *name)], &kept)
+    };
+    let name = (2..).find(is_apt).unwrap();
+    let (payer, shop) = (town.create(1), town.create(name));
+    town.make_stall(stall(&town, name));
+    let known = records(&town, name);
+    drop_requests(&mut town, &shop, move |it| {
+        !matches!(it, Request::Locate(_)) && !known.contains(&it.address())
+    });
+    town.send(&payer, plain(&shop, 70)).unwrap();
+    let balance = town.try_sync(&shop).unwrap().balance;
+    assert!(balance.has_stalled_records && balance.spendable.0 == 0, "{balance:?}");
+    assert!(!shop.wallet.is_all_in_reach(balance), "all leaves the payment out");
+
+    let server = town.run_again(&shop);
+    town.serve(&server);
+    let balance = town.ask(&server, async |it| it.refresh().await).unwrap().balance;
+    assert!(server.wallet.is_all_in_reach(balance) && balance.spendable.0 == 70, "{balance:?}");
+    let command = town.run_again(&server);
+    let balance = town.sync(&command).balance;
+    assert!(balance.has_stalled_records && command.wallet.is_all_in_reach(balance));
+}
+
 /// A copy credits a payment and is lost before it logs that. Then the cell of one of the payment's keys
 /// stalls: 0 is the payer's, 1 the paid key, and 2 the one that an old key is collected into. Returns a copy
 /// that has not met the note, and the nodes that are gone.
