@@ -13,3 +13,6 @@ It now goes back no further than the log's last income or [close](../closed-days
 `no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked` shows the case that is open again, and is expected to fail.
 
 **Cost.** What an upgraded store's first sync collects is dated as 0.5.0 dated it.
+
+**Why that case is open.** A copy with an empty log cannot tell a note that has waited a year from one whose payer's clock is a year behind. Nothing else has a date: an inbox keeps none, and nor does a seed.
+To use the day of the restore empties a watch-only copy's months again. No complete statement changes either way, since it has closed its days in the log.

@@ -11,6 +11,7 @@ use thistle_store::{MemoryStore, Store, StoreError, Table, Visitor};
 use thistle_wallet::{Asking, Config, Kind, OrderState, Payment, Receipt, Seen, SendError, Wallet};
 use thistle_world::{PATIENCE, Verdict};
 
+use crate::freshness::drop_requests;
 use crate::town::{Holder, Town, plain, recipient, request, seed, seeds, silence};
 
 /// Counts the rows that are read.
@@ -197,6 +198,26 @@ fn the_key_of_income_vouches_for_no_payment_and_that_of_a_later_payment_does() {
     let later = town.send(&payer, plain(&shop, 1)).unwrap().outputs[0].key;
     let other = town.restore(1);
     assert_eq!(pay_since(&mut town, &other, rent("b", &shop, 5), later), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "it was seen")] // Known bug: seen-payment-is-called-a-twin
+fn the_last_key_that_a_copy_lists_covers_the_payments_that_overlapped_with_it() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (1, 900)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let held = drop_requests(&mut town, &payer, |it| matches!(it, Request::Write { .. }));
+    let paying = [("a", 5), ("b", 6)].map(|(id, units)| {
+        let paying = town.start(&payer, rent(id, &shop, units));
+        town.world.run_for(Duration::from_secs(2));
+        paying
+    });
+    town.world.lift(held);
+    paying.into_iter().for_each(|it| _ = town.world.finish(it).unwrap());
+    town.sync(&payer);
+    let mut sent = payer.history();
+    sent.retain(|it| matches!(it.kind, Kind::Sent { .. }));
+    let answer = pay_since(&mut town, &payer, rent("c", &shop, sent[0].amount.0), sent[1].key);
+    assert_eq!(answer, Ok(()), "it was seen");
 }
 
 /// The first copy is cut off once it has listed its payment, and the second cannot see that saved until it has paid.
