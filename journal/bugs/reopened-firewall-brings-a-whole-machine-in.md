@@ -9,4 +9,4 @@
 **Fix.** A claim that waits holds its place on [the machine's board](../the-board.md), so no more are made than there is room for. And a node whose address has failed its test makes none, which also covers nodes that share no board.
 A provider's claims can still pile up behind a jury that is stalled.
 
-**Test.** `a_place_that_a_dead_node_asked_for_stays_free_until_its_operator_forgets_it`, in `crates/node/tests/rushes.rs`, holds up all petitions. The virtual network of those tests has no firewall, so the second rule has no test.
+**Test.** `a_place_that_a_dead_node_asked_for_stays_free_until_its_operator_forgets_it`, in `crates/node/tests/rushes.rs`, holds up all petitions.

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_membership::{FEWEST_MEMBERS, Reach, Room};
+use thistle_membership::{FEWEST_MEMBERS, Reach, Room, Whereabouts};
 use thistle_overlay::{Cell, MachineShare, Peer, Seat, has_machines_to_spread, stands_without};
 use thistle_protocol::{Message, Notice, Time};
 
@@ -153,7 +153,8 @@ impl Siblings {
     /// Looks for room once more while no sibling can, and claims it. Returns whether the node may ask to come in.
     pub fn take_place(&mut self, shared: &mut Shared) -> bool {
         // Its claim would wait until the firewall opens, and then pass with all others that have waited.
-        if shared.membership.whereabouts().reach == Reach::Blocked {
+        let Whereabouts { address, reach, .. } = shared.membership.whereabouts();
+        if reach == Reach::Blocked {
             return false;
         }
         let own = shared.roster().get(&shared.key).filter(|own| !own.stage.is_live());
@@ -161,10 +162,11 @@ impl Siblings {
             return true;
         };
         let (live, quorum) = (shared.roster().live(), shared.network.quorum());
-        if live.len() > quorum.size()
-            && shared.membership.is_relocating(shared.now)
-            && self.spread.is_some_and(|it| is_spread(shared, it, &own, live, false))
-        {
+        // A claim on the board of an address that it is leaving would come through at the next.
+        let is_placed = reach == Reach::Reached && address.ip().to_canonical() == own.machine();
+        let is_early = live.len() >= quorum.size() && !is_placed
+            || live.len() > quorum.size() && shared.membership.is_relocating(shared.now);
+        if is_early && self.spread.is_some_and(|it| is_spread(shared, it, &own, live, false)) {
             return false;
         }
         let mut has_room = false;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use thistle_membership::wire;
 use thistle_node::{Config, Phase, Providers, Spread};
 use thistle_overlay::{Cell, cells};
-use thistle_protocol::{Message, Notice};
+use thistle_protocol::{Message, Notice, reach};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::scene::{SOON, Scene};
@@ -269,6 +269,32 @@ fn a_large_machine_stays_spread_while_its_seeds_retire_and_it_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "the movers have crowded it")] // Known bug: moved-nodes-crowd-a-machine
+fn members_that_move_onto_one_machine_bring_in_no_third() {
+    let mut scene = Scene::of(plan(2));
+    let movers = add(&mut scene, LARGE..LARGE + 8);
+    let world = &mut scene.world;
+    world.run_for(6 * SOON);
+    let inside = members(world, &movers);
+    assert!(crowd(world, &inside) > 2, "they share no group");
+    let before = Vec::from_iter(inside.iter().map(|node| world.peer(*node)));
+    for node in &inside {
+        world.crash(*node);
+        world.put_on(*node, LARGE + 100);
+        world.restart(*node);
+    }
+    for _ in 0..1000 {
+        world.run_for(Duration::from_millis(20));
+        let roster = world.roster();
+        let has_moved = |id: &Id| {
+            roster.get(&world.peer(*id).key).is_some_and(|it| !before.contains(&it.peer()))
+        };
+        let moved = Vec::from_iter(inside.iter().copied().filter(has_moved));
+        assert!(crowd(world, &moved) <= 2, "the movers have crowded it");
+    }
+}
+
+#[test]
 fn a_machine_whose_address_changes_brings_in_no_third() {
     for seed in 0..3 {
         let mut scene = Scene::of(Plan { seed, ..plan(2) });
@@ -318,6 +344,61 @@ fn a_place_that_a_dead_node_asked_for_stays_free_until_its_operator_forgets_it()
     assert_eq!(members(world, &large), inside[1..]);
     world.edit_board(waiter, |notes| notes.forget(&claimant.key));
     assert!(world.run_until(3 * SOON, |world| members(world, &large).contains(&waiter)));
+}
+
+/// Eight nodes of one machine, which has been down until its members were evicted. Those come first.
+fn evicted_machine() -> (Scene, Vec<Id>) {
+    let mut scene = Scene::of(plan(1));
+    let mut large = add(&mut scene, std::iter::repeat_n(LARGE, 8));
+    let world = &mut scene.world;
+    world.run_for(3 * SOON);
+    let inside = members(world, &large);
+    large.sort_by_key(|it| !inside.contains(it));
+    large.iter().for_each(|node| world.crash(*node));
+    assert!(world.run_until(60 * SOON, |world| members(world, &large).is_empty()));
+    (scene, large)
+}
+
+/// A firewall, which lets no juror's knock through to these nodes.
+fn wall_in(world: &mut World, nodes: &[Id]) -> thistle_world::Filter {
+    let nodes = nodes.to_vec();
+    world.filter(move |envelope| match &envelope.message {
+        Message::Reach(reach::Message::Knock { .. }) if nodes.contains(&envelope.to) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    })
+}
+
+#[test]
+fn nodes_that_start_behind_a_firewall_hold_no_place() {
+    let (mut scene, large) = evicted_machine();
+    let (world, (walled, open)) = (&mut scene.world, large.split_at(2));
+    wall_in(world, walled);
+    for nodes in [walled, open] {
+        nodes.iter().for_each(|node| world.restart(*node));
+        world.run_for(6 * SOON);
+    }
+    assert_eq!(crowd(world, open), 2, "they are kept out");
+}
+
+#[test]
+fn a_machine_that_returns_at_a_new_address_behind_a_firewall_brings_in_no_third() {
+    let (mut scene, large) = evicted_machine();
+    let world = &mut scene.world;
+    let (walled, open) = large.split_at(2);
+    let firewall = wall_in(world, walled);
+    large.iter().for_each(|node| world.put_on(*node, LARGE + 1));
+    for nodes in [walled, open] {
+        nodes.iter().for_each(|node| world.restart(*node));
+        world.run_for(6 * SOON);
+    }
+    world.lift(firewall);
+    for _ in 0..3000 {
+        world.run_for(Duration::from_millis(20));
+        assert!(crowd(world, &large) <= 2, "the old claims have come through");
+    }
+    assert_eq!(crowd(world, &large), 2);
 }
 
 #[test]
