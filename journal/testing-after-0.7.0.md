@@ -9,6 +9,7 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 | The operator's tools | 0.7.0 | 5, the worst a following audit that said `sound` over unread spends | 93 audits under faults, and fleets at `f` of 1 and 6 |
 | The gate, sweeps and repeats | `8f09099d` | 5, of which 3 were new and on the safe side | About 1,600 raced bills, some beside a copy of 0.7.0 |
 | Tokens, limits, files and stores | `8f09099d` | 2, both in new guards | 1,357 restarts with no false alarm. Under liars a following audit took 478 MiB |
+| The rescue and statements | `08da1199` | 1, which 0.7.0 has too: a rescue left its payment to its own wallet | About 165 other rescues, and 2,400 complete statements. Level 1 and `--stolen-desk` were not run |
 
 ## Leads that nobody has followed
 
@@ -19,3 +20,6 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 - A limited token can void a desk's plan by its id, and its tiny payment to a held payout's payee gets the approval refused.
 - `ADDRESS,Studio,54,7.5,1003` under `address,name,amount,invoice,memo` pays 54.
 - A later id of a request (`request-…-2`) that is posted to a server of 0.7.0 pays twice, if a third id has paid the request since.
+- Four signers' folders with large payouts rescued nothing during a stall, exited 1, and rescued all after it. A stalled page of the log is the likely cause.
+- By reading, a rescue ignores the stalled inboxes of addresses that it does not know, and its amounts omit lost coins.
+- A restarted node once kept a stale roster for 32 s, in a draft of `the_last_in_line…`.
