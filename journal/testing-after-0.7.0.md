@@ -10,6 +10,8 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 | The gate, sweeps and repeats | `8f09099d` | 5, of which 3 were new and on the safe side | About 1,600 raced bills, some beside a copy of 0.7.0 |
 | Tokens, limits, files and stores | `8f09099d` | 2, both in new guards | 1,357 restarts with no false alarm. Under liars a following audit took 478 MiB |
 | The rescue and statements | `08da1199` | 1, which 0.7.0 has too: a rescue left its payment to its own wallet | About 165 other rescues, and 2,400 complete statements. Level 1 and `--stolen-desk` were not run |
+| Cells and crowds | `08da1199` | 3 around the board, one of them new | An upgrade from 0.7.0 under load, and nine bindings beside a sleeper |
+| The page, contacts and later mends | `367e9a84` | 5. The worst was a payout row that paid another column | 172 stops of a server with 580 orders, beside a copy of 0.7.0 |
 
 ## Leads that nobody has followed
 
@@ -23,3 +25,5 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 - Four signers' folders with large payouts rescued nothing during a stall, exited 1, and rescued all after it. A stalled page of the log is the likely cause.
 - By reading, a rescue ignores the stalled inboxes of addresses that it does not know, and its amounts omit lost coins.
 - A restarted node once kept a stale roster for 32 s, in a draft of `the_last_in_line…`.
+- A claimant that was killed while the board was deleted once left 3 in a group. By reading, a banned node may hold its claim for 6 hours.
+- A sweep beside a running payout says that there is nothing to send, with money free. Nobody has tried a desk's signed `all` beside a new payout.

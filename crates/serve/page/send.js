@@ -33,7 +33,7 @@ const OVER_LIMIT = "That is more than this token may still pay today. Nothing wa
 const PAID_BEFORE = "This request, or one just like it, was paid before. Nothing more was sent.";
 const PAID_OTHERWISE = "This request was paid before, or an equal payment was made to its address. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can.";
-const UNLESS_RESTARTED = "If its server restarts first, the history lists it as not sent.";
+const UNLESS_RESTARTED = "If its server restarts first, it may not be sent. The history then says so.";
 const UNTOLD = "This payment is paid, but its recipient has not been told yet.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
 const CANCELLING = "This payment is to be cancelled. Until the wallet confirms that, it may still go through. Keep this page open.";
@@ -365,7 +365,9 @@ export async function followAttempt(lists) {
     conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
   } else if (waiting) {
     followOrder({ ...waiting, after_refusal: asked.after_refusal });
-    handOver(waiting.waiting === "refusal" ? STOPPING : `${WAITING} ${host.isRemote ? UNLESS_RESTARTED : ""} ${host.ifClosed}`);
+    // One that is being saved may be in the log already, and a restart then finishes it.
+    const ifRestarted = host.isRemote && waiting.waiting !== "saving" ? UNLESS_RESTARTED : "";
+    handOver(waiting.waiting === "refusal" ? STOPPING : `${WAITING} ${ifRestarted} ${host.ifClosed}`);
   } else {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked || isCancelling(asked.id)) return;

@@ -716,6 +716,8 @@ mod tests {
             let uptimes = ("name,uptime,amount,memo", "Ada,98.5,10.5,March");
             let (tags, names) =
                 ((uptimes.0, "Ada,98.5,10.5,4711"), ("name,amount,memo", "Ada,10.5,March"));
+            let refs = ("name,ref,amount,memo", "Ada,A7,10.5,");
+            let dates = ("name,date,ref,amount,memo", "Ada,31.01.2027,A7,10.5,");
             for (text, cause) in [
                 (
                     file(uptimes, 30, "Acme, Inc,99.5,12.5"),
@@ -726,6 +728,8 @@ mod tests {
                 (file(tags, 0, "Acme, Inc,99.5,12"), "row 2: the amount may be"),
                 (file(tags, 0, "Acme,Inc,99.5,12.5"), "row 2: the amount may be"),
                 (file(names, 30, "Studio,54,12"), "row 32: the amount may be"),
+                (file(refs, 2, "Acme, Inc ,1001,12"), "row 4: the amount may be 1001 or 12"),
+                (file(dates, 2, "Acme,Inc,31.01.2027,1001,12"), "row 4: the amount may be"),
                 (
                     file(("amount,name,memo", "1.5,Ada,March"), 3, "1.5,Acme, Inc"),
                     "row 5: the memo",

@@ -8,7 +8,7 @@ use crate::widths::Columns;
 pub struct Shifts {
     columns: Columns,
     delimiter: char,
-    /// For each column, whether at least half of the rows have a number there.
+    /// For each column, whether at least half of the rows have a number there, or before the amount a date.
     has_numbers: Vec<bool>,
     /// Some row spells out that its last cell is empty, as a spreadsheet does.
     keeps_empty_cells: bool,
@@ -18,7 +18,9 @@ impl Shifts {
     pub fn of(rows: &[Record], columns: Columns, delimiter: char) -> Self {
         let mut numbers = vec![0; columns.count];
         for row in rows {
-            numbers.iter_mut().zip(row.iter()).for_each(|(n, it)| *n += usize::from(is_number(it)));
+            for (column, (count, cell)) in numbers.iter_mut().zip(row.iter()).enumerate() {
+                *count += usize::from(is_number(cell) || column < columns.amount && is_date(cell));
+            }
         }
         let has_numbers = numbers.into_iter().map(|count| 2 * count >= rows.len()).collect();
         let keeps_empty_cells = rows.iter().any(|it| it.get(columns.count - 1) == Some(""));
@@ -55,7 +57,8 @@ impl Shifts {
             return None;
         }
         let has_numbers = |column: usize| self.has_numbers.get(column) == Some(&true);
-        let has_text = |column: usize| !row.cell(column).is_empty() && !is_number(row.cell(column));
+        let has_text =
+            |column: usize| !row.cell(column).is_empty() && !is_figures(row.cell(column));
         let has_text_among_numbers = (texts + 1..amount).any(|it| has_text(it) && has_numbers(it));
         let is_fraction = row.cell(next).contains(['.', ',']);
         let has_odd_number = is_number(row.cell(next))
@@ -71,16 +74,24 @@ impl Shifts {
 }
 
 /// Whether a cell after `first` and up to `last` begins with a space, as the rest of `Acme, Inc` does. A spreadsheet
-/// pads at both ends.
+/// pads its numbers at both ends.
 fn reads_on(row: &Record, first: usize, last: usize) -> bool {
+    let is_padded = |cell: &str| cell.ends_with(' ') && is_number(cell);
     let is_spaced =
-        |column| row.get(column).is_some_and(|it| it.starts_with(' ') && !it.ends_with(' '));
+        |column| row.get(column).is_some_and(|it| it.starts_with(' ') && !is_padded(it));
     (first + 1..=last).any(|it| is_spaced(it) && !is_spaced(it - 1) && !row.cell(it).is_empty())
 }
 
 fn is_number(cell: &str) -> bool {
-    let is_date = matches!(Vec::from_iter(cell.split('.'))[..], [_, month, _] if month.len() < 3);
-    !is_date
-        && cell.contains(|it: char| it.is_ascii_digit())
+    is_figures(cell) && !is_date(cell)
+}
+
+fn is_date(cell: &str) -> bool {
+    is_figures(cell)
+        && matches!(Vec::from_iter(cell.split('.'))[..], [_, month, _] if month.len() < 3)
+}
+
+fn is_figures(cell: &str) -> bool {
+    cell.contains(|it: char| it.is_ascii_digit())
         && cell.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it))
 }

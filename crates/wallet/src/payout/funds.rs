@@ -36,7 +36,7 @@ impl Payouts {
                 left.0 = left.0.saturating_sub(total.0);
             }
         }
-        for claim in self.orders.claims()? {
+        for claim in self.orders.claims(true)? {
             // One that the wallet cannot afford will be refused.
             left.0 = left.0.checked_sub(claim).unwrap_or(left.0);
         }

@@ -9,7 +9,7 @@ use thistle_wallet::{Asking, Leaving, OrderState, Payment, SendError, Sweep, Wai
 
 use crate::completeness::records;
 use crate::orders::{SECOND, ask_and_give_up};
-use crate::payouts::{book, open, rows, scene};
+use crate::payouts::{book, open, pay, rows, scene};
 use crate::town::{Holder, Town, named, recipient};
 
 const fn keeping(units: u64) -> Sweep {
@@ -134,6 +134,18 @@ fn so_does_a_payment_of_all_under_its_callers_id() {
         let paying = start(&mut town, &till, &cold, (id.to_owned(), units));
         assert_eq!(town.world.finish(paying).is_ok(), is_paid);
     }
+}
+
+#[test]
+fn a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded() {
+    let (mut town, [till, _, cold]) = scene(1, 7);
+    town.world.isolate(till.id);
+    let _unanswered = start(&mut town, &till, &cold, ("monday".to_owned(), 4000));
+    town.world.run_for(SECOND);
+    let till = town.run_again(&till);
+    till.wallet.hold_orders(120 * SECOND);
+    let wages = rows([(cold.wallet.address(), 1200, "wages".to_owned())]);
+    assert_eq!(pay(&mut town, &till, &wages, "march").unwrap().1, None);
 }
 
 #[test]
