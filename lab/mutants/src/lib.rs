@@ -55,12 +55,13 @@ struct Failure {
 }
 
 /// The packages of the simulator, and of the tests that catch mutants.
-const PACKAGES: [&str; 7] = [
+const PACKAGES: [&str; 8] = [
     "thistle-sim",
     "thistle-books",
     "thistle-log",
     "thistle-membership",
     "thistle-payout-rules",
+    "thistle-serve",
     "thistle-signing",
     "thistle-wallet",
 ];
