@@ -16,3 +16,5 @@ It now goes back no further than the log's last income or [close](../closed-days
 
 **Why that case is open.** A copy with an empty log cannot tell a note that has waited a year from one whose payer's clock is a year behind. Nothing else has a date: an inbox keeps none, and nor does a seed.
 To use the day of the restore empties a watch-only copy's months again. No complete statement changes either way, since it has closed its days in the log.
+
+**Left to try.** Log the day on which a wallet is made, or have members tell when a note arrived. Each changes a format, and the first does nothing for a wallet that has only ever been watched.

@@ -215,19 +215,6 @@ fn a_fast_clock_closes_no_day_early_at_level_1_either() {
 }
 
 #[test]
-#[should_panic(expected = "the payer's clock is believed")] // Known bug: first-income-takes-any-past-date
-fn a_restored_copy_with_an_empty_log_does_not_date_income_a_year_back() {
-    set_clocks(500, 12);
-    let mut town = Town::new(1, 7, &[(PAYER, 1000)]);
-    let (payer, lost) = (town.create(PAYER), copy(&mut town, Role::Seed));
-    town.crash(&lost);
-    let payer = with_clock(&mut town, &payer, Clock::Wall(|| WALL_MS.get() - 400 * DAY_MS));
-    town.send(&payer, plain(&lost, 60)).unwrap();
-    let day = copy(&mut town, Role::Seed).history()[0].unix_ms / DAY_MS;
-    assert_eq!(day, 500, "the payer's clock is believed");
-}
-
-#[test]
 fn a_period_waits_for_its_unfinished_payment_also_if_that_burns() {
     let (mut town, shop, payer) = scene(1, &[900]);
     let unwritten = drop_requests(&mut town, &shop, |it| matches!(it, Request::Write { .. }));
