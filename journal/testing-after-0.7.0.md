@@ -12,6 +12,9 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 | The rescue and statements | `08da1199` | 1, which 0.7.0 has too: a rescue left its payment to its own wallet | About 165 other rescues, and 2,400 complete statements. Level 1 and `--stolen-desk` were not run |
 | Cells and crowds | `08da1199` | 3 around the board, one of them new | An upgrade from 0.7.0 under load, and nine bindings beside a sleeper |
 | The page, contacts and later mends | `367e9a84` | 5. The worst was a payout row that paid another column | 172 stops of a server with 580 orders, beside a copy of 0.7.0 |
+| Burns and monitors | `367e9a84` | 2 in monitors, and [unburnt keys](bugs/second-kill-leaves-a-key-unburnt.md) of unproven cause | 117 swaps of a node with 0.7.0 under load, and 480 double spends across a restart and a cut |
+
+The clients' tester's own load is kept as [`checks/routes`](../checks/README.md), without its delayed links. The mends of the last four rows' finds have had no new tester.
 
 ## Leads that nobody has followed
 
