@@ -49,4 +49,5 @@ It ran the tests marked †, and judged the others by reading. Its own changes, 
 | The town's treasurers; the lab's players | `--again` only after a refusal, and slips; deputies' spends are read back | Stricter. No day requires `refused_slips` above 0 |
 | Users' copies of folders | Leave out sockets | As strict |
 | Mutants | Patterns follow the code. `log-plain-entry-uncounted` names another test | As strict. None was deleted |
+| The mutants `id-taken-twice` and `stop-passed-over`, after this review | A test of the fold catches them. The simulator's rival copies no longer do, in 8 seeds, nor the first in 56 more | Not reviewed. The likely cause is [the gate](one-gate.md), which keeps a void intent out of the log |
 | `docs/promises.md` | Three exceptions to a burn are gone. It now names nodes with no room, and non-members | Stronger on the whole. Those two are new in the text |

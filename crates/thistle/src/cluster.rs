@@ -33,6 +33,8 @@ pub fn supervised() -> Result<Command> {
 pub struct Cluster {
     nodes: Vec<PathBuf>,
     children: Vec<Option<Child>>,
+    /// Where its nodes keep their board, if not with the machine's others.
+    pub boards: Option<PathBuf>,
     _ports: Claim,
 }
 
@@ -79,7 +81,7 @@ impl Cluster {
 
     fn of(folder: &Path, count: usize, claim: Claim) -> Self {
         let nodes = (0..count).map(|index| node_path(folder, index)).collect();
-        Self { nodes, children: (0..count).map(|_| None).collect(), _ports: claim }
+        Self { nodes, children: (0..count).map(|_| None).collect(), boards: None, _ports: claim }
     }
 
     /// Has one more node offer a gateway than may fail, and returns where all gateways are.
@@ -108,8 +110,10 @@ impl Cluster {
         for (node, child) in self.nodes.iter().zip(&mut self.children) {
             // The operator of a node that has retired is told to delete its directory.
             if child.is_none() && node.try_exists()? {
-                *child =
-                    Some(spawn(node).with_context(|| format!("cannot start {}", node.display()))?);
+                *child = Some(
+                    spawn(node, self.boards.as_deref())
+                        .with_context(|| format!("cannot start {}", node.display()))?,
+                );
             }
         }
         for index in 0..self.nodes.len() {
@@ -173,10 +177,11 @@ fn node_path(folder: &Path, index: usize) -> PathBuf {
     folder.join(NODES_FOLDER).join(index.to_string())
 }
 
-fn spawn(node: &Path) -> Result<Child> {
+fn spawn(node: &Path, boards: Option<&Path>) -> Result<Child> {
     let log = File::options().create(true).append(true).open(node.join(LOG_FILE))?;
     let mut command = supervised()?;
     command.args(["node", "run", "--dir"]).arg(node).env(PLAY_MONEY, "1");
+    command.envs(boards.map(|folder| (thistle_daemon::BOARDS_VARIABLE, folder)));
     Ok(command.stdout(Stdio::null()).stderr(log).spawn()?)
 }
 

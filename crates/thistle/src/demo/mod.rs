@@ -92,6 +92,7 @@ impl<'a> Demo<'a> {
         narrator.step("1. Start a network")?;
         let mut cluster =
             Cluster::found(folder, NODES, &Terms { supply: SUPPLY, ..Terms::DEFAULT })?;
+        cluster.boards = Some(folder.join("boards"));
         cluster.start(&narrator.stop)?;
         narrator
             .say(format!("{NODES} node processes are up, each with its own socket and disk."))?;
