@@ -730,6 +730,7 @@ mod tests {
                 (file(names, 30, "Studio,54,12"), "row 32: the amount may be"),
                 (file(refs, 2, "Acme, Inc ,1001,12"), "row 4: the amount may be 1001 or 12"),
                 (file(dates, 2, "Acme,Inc,31.01.2027,1001,12"), "row 4: the amount may be"),
+                (file(dates, 2, "Studio,54,31.01.2027,1001,12"), "row 4: the amount may be"),
                 (
                     file(("amount,name,memo", "1.5,Ada,March"), 3, "1.5,Acme, Inc"),
                     "row 5: the memo",

@@ -8,23 +8,27 @@ use crate::widths::Columns;
 pub struct Shifts {
     columns: Columns,
     delimiter: char,
-    /// For each column, whether at least half of the rows have a number there, or before the amount a date.
+    /// For each column, whether at least half of the rows have a number there.
     has_numbers: Vec<bool>,
+    has_dates: Vec<bool>,
     /// Some row spells out that its last cell is empty, as a spreadsheet does.
     keeps_empty_cells: bool,
 }
 
 impl Shifts {
     pub fn of(rows: &[Record], columns: Columns, delimiter: char) -> Self {
-        let mut numbers = vec![0; columns.count];
-        for row in rows {
-            for (column, (count, cell)) in numbers.iter_mut().zip(row.iter()).enumerate() {
-                *count += usize::from(is_number(cell) || column < columns.amount && is_date(cell));
+        let [has_numbers, has_dates] = [is_number, is_date].map(|is_such| {
+            let mut counts = vec![0; columns.count];
+            for row in rows {
+                counts
+                    .iter_mut()
+                    .zip(row.iter())
+                    .for_each(|(n, it)| *n += usize::from(is_such(it)));
             }
-        }
-        let has_numbers = numbers.into_iter().map(|count| 2 * count >= rows.len()).collect();
+            counts.into_iter().map(|count| 2 * count >= rows.len()).collect()
+        });
         let keeps_empty_cells = rows.iter().any(|it| it.get(columns.count - 1) == Some(""));
-        Self { columns, delimiter, has_numbers, keeps_empty_cells }
+        Self { columns, delimiter, has_numbers, has_dates, keeps_empty_cells }
     }
 
     pub fn check(&self, row: &Record) -> Result<(), String> {
@@ -57,9 +61,13 @@ impl Shifts {
             return None;
         }
         let has_numbers = |column: usize| self.has_numbers.get(column) == Some(&true);
-        let has_text =
-            |column: usize| !row.cell(column).is_empty() && !is_figures(row.cell(column));
-        let has_text_among_numbers = (texts + 1..amount).any(|it| has_text(it) && has_numbers(it));
+        let has_text = |column: usize| !row.cell(column).is_empty() && !is_number(row.cell(column));
+        let is_out_of_place = |column: usize| {
+            let cell = row.cell(column);
+            has_text(column) && has_numbers(column)
+                || !cell.is_empty() && !is_date(cell) && self.has_dates.get(column) == Some(&true)
+        };
+        let has_stranger = (texts + 1..amount).any(is_out_of_place);
         let is_fraction = row.cell(next).contains(['.', ',']);
         let has_odd_number = is_number(row.cell(next))
             && match has_numbers(next) {
@@ -69,7 +77,7 @@ impl Shifts {
                     is_fraction && memo == Some(next) && amount > texts + 1 && has_text(amount - 1)
                 }
             };
-        (reads_on(row, texts, amount) || has_text_among_numbers || has_odd_number).then_some(other)
+        (reads_on(row, texts, amount) || has_stranger || has_odd_number).then_some(other)
     }
 }
 
