@@ -13,8 +13,9 @@ Independent testers (models) had the programs, the promises and the known bugs. 
 | Cells and crowds | `08da1199` | 3 around the board, one of them new | An upgrade from 0.7.0 under load, and nine bindings beside a sleeper |
 | The page, contacts and later mends | `367e9a84` | 5. The worst was a payout row that paid another column | 172 stops of a server with 580 orders, beside a copy of 0.7.0 |
 | Burns and monitors | `367e9a84` | 2 in monitors, and [unburnt keys](bugs/second-kill-leaves-a-key-unburnt.md) of unproven cause | 117 swaps of a node with 0.7.0 under load, and 480 double spends across a restart and a cut |
+| The last mends | `3801d524` | 3, all from one mend. Two are mended, and one refuses some good files | 48 rescues, 66 wallets that paid all in a stall, and evicted nodes at new addresses |
 
-The clients' tester's own load is kept as [`checks/routes`](../checks/README.md), without its delayed links. The mends of the last four rows' finds have had no new tester.
+The clients' tester's own load is kept as [`checks/routes`](../checks/README.md), without its delayed links. The mends of the last row's finds have had no new tester.
 
 ## Leads that nobody has followed
 

@@ -138,13 +138,15 @@ fn so_does_a_payment_of_all_under_its_callers_id() {
 
 #[test]
 fn a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded() {
-    let (mut town, [till, _, cold]) = scene(1, 7);
+    let (mut town, [till, office, cold]) = scene(1, 7);
     town.world.isolate(till.id);
     let _unanswered = start(&mut town, &till, &cold, ("monday".to_owned(), 4000));
     town.world.run_for(SECOND);
     let till = town.run_again(&till);
     till.wallet.hold_orders(120 * SECOND);
     let wages = rows([(cold.wallet.address(), 1200, "wages".to_owned())]);
+    assert!(pay(&mut town, &till, &wages, "march").is_err(), "the later one came first");
+    book(&mut town, &office, &wages, "march", Aim::Pay).unwrap();
     assert_eq!(pay(&mut town, &till, &wages, "march").unwrap().1, None);
 }
 

@@ -68,13 +68,13 @@ fn a_contact_is_added_paid_named_found_and_gone_once_another_copy_has_removed_it
 #[should_panic(expected = "only Eve is named")] // Known bug: page-names-the-wrong-contact
 fn a_row_keeps_the_name_that_its_address_had() {
     let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
     let (api, to) = (&market.shop.full, address(&market.customer));
     add(api, "Bob", &to);
     let rent = json!({ "id": "rent", "to": to, "amount": 3 });
     assert_eq!(api.call("/v1/payments", Some(&rent)).unwrap().0, 200);
     assert_eq!(remove(api, "Bob"), true);
     add(api, "Eve", &to);
-    let (browser, _proxy) = till(&market);
     browser.await_text("#history .sent", "to Eve");
     assert!(browser.text("#history .sent").contains("formerly Bob"), "only Eve is named");
 }
