@@ -258,6 +258,16 @@ fn a_trip_clears_the_inboxes_and_the_signer_keeps_their_notes() {
 }
 
 #[test]
+fn a_plan_of_all_that_has_paid_says_so_when_it_is_begun_anew() {
+    let treasury = Treasury::new(1);
+    let send = format!("send {} all --id rest --unsigned plan", treasury.0.bob);
+    treasury.at_desk(&send);
+    treasury.sign("plan");
+    treasury.at_desk("submit plan.signed");
+    treasury.desk_refuses(&send, "nothing to sign");
+}
+
+#[test]
 fn a_seed_that_has_been_online_goes_offline_and_keeps_its_ids() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
