@@ -102,6 +102,8 @@ impl Node {
             seed: rng.random(),
         };
         let mut membership = Membership::open(membership, records.store_mut(), now)?;
+        // Only now is the store known to be of a level whose records this release can read.
+        records.load_witnesses()?;
         membership.progress(now, records.progress());
         records.is_provisional = membership.is_provisional();
         let mut shared = Shared {

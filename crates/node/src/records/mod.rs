@@ -132,7 +132,6 @@ impl Records {
             witnesses: Witnesses::default(),
         };
         records.load_tickets()?;
-        records.load_witnesses()?;
         records.count_old_clearances()?;
         Ok(records)
     }

@@ -33,7 +33,7 @@ pub(super) struct Witnesses {
 
 impl Records {
     /// Counts the stored witnesses, and deletes those that an earlier release had yet to.
-    pub(super) fn load_witnesses(&mut self) -> Result {
+    pub fn load_witnesses(&mut self) -> Result {
         let mut locks = Vec::new();
         self.store.scan(UNSETTLED, &[], &mut |_, row| {
             locks.push(decode::<(Lock, Spend)>(UNSETTLED, row).map(|(lock, _)| lock));
