@@ -237,6 +237,7 @@ impl Client {
         request: &Rc<Request>,
         mailbox: &Mailbox,
     ) -> OpenCall {
+        mailbox.set_rank(self.rank());
         OpenCall {
             id: self.links().open(self.now(), self.wanted_since, peer, group, request, mailbox),
             shared: Rc::clone(&self.shared),

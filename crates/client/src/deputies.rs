@@ -108,10 +108,11 @@ impl Client {
             let (mut reply, result) = oneshot::channel();
             let (&Self { patience, label, wanted_since, .. }, operation) =
                 (self, operation.clone());
+            let rank = self.rank();
             let errand = move |deputy: &Client| {
                 let client = Client { patience, label, wanted_since, ..deputy.clone() };
                 drop(deputy.spawn(async move {
-                    let work = pin!(operation(client));
+                    let work = pin!(client.clone().ranked(|| rank, operation(client)));
                     if let Either::Left((outcome, _)) = select(work, reply.cancellation()).await {
                         _ = reply.send(outcome);
                     }

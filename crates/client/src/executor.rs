@@ -1,6 +1,6 @@
 //! A single-threaded executor whose only clock is the time it is given.
 //!
-//! Tasks run in the order they were woken and timers fire in the order of their deadlines, so a run
+//! Tasks run in the order they were woken, upkeep last, and timers fire in the order of their deadlines, so a run
 //! repeats exactly when its inputs do.
 
 use std::cell::{Cell, RefCell};
@@ -18,13 +18,18 @@ use futures_util::future::{AbortHandle, Abortable};
 use slab::Slab;
 use thistle_protocol::Time;
 
+use crate::rank::{Rank, UPKEEP_SHARE};
+
 /// Tasks polled in one turn. The clock stands still during a turn and nothing is sent or received,
 /// so a long turn would show up as a slow network.
 const POLLS_PER_TURN: usize = 256;
+/// What awaited tasks have made leaves when the turn ends, so upkeep adds little to one.
+const UPKEEP_PER_TURN: usize = POLLS_PER_TURN / UPKEEP_SHARE;
 
 /// The part of the executor that wakers reach, possibly from other threads.
 struct Ready {
     queue: Mutex<VecDeque<Arc<Signal>>>,
+    upkeep: Mutex<VecDeque<Arc<Deferral>>>,
     home: ThreadId,
     wake_driver: Mutex<Option<Box<dyn Fn() + Send + Sync>>>,
 }
@@ -47,16 +52,46 @@ impl Wake for Signal {
             return;
         }
         let Some(ready) = self.ready.upgrade() else { return };
-        let mut queue = lock(&ready.queue);
-        queue.push_back(self);
+        ready.push(&ready.queue, self);
+    }
+}
+
+impl Ready {
+    fn push<T>(&self, queue: &Mutex<VecDeque<T>>, item: T) {
+        let mut queue = lock(queue);
+        queue.push_back(item);
         // With other tasks ready, the driver is awake or has been told.
         let is_first = queue.len() == 1;
         drop(queue);
         if is_first
-            && thread::current().id() != ready.home
-            && let Some(wake_driver) = &*lock(&ready.wake_driver)
+            && thread::current().id() != self.home
+            && let Some(wake_driver) = &*lock(&self.wake_driver)
         {
             wake_driver();
+        }
+    }
+}
+
+/// The waker of a piece of upkeep. It wakes the task when upkeep has its turn.
+pub(crate) struct Deferral {
+    task: Mutex<Waker>,
+    queued: AtomicBool,
+    ready: std::sync::Weak<Ready>,
+}
+
+impl Deferral {
+    pub fn of(self: &Arc<Self>, task: &Waker) -> Waker {
+        lock(&self.task).clone_from(task);
+        Waker::from(Arc::clone(self))
+    }
+}
+
+impl Wake for Deferral {
+    fn wake(self: Arc<Self>) {
+        if !self.queued.swap(true, Ordering::AcqRel)
+            && let Some(ready) = self.ready.upgrade()
+        {
+            ready.push(&ready.upkeep, self);
         }
     }
 }
@@ -73,12 +108,16 @@ pub(crate) struct Executor {
     ready: Arc<Ready>,
     timers: RefCell<BTreeMap<(Time, u64), Waker>>,
     timers_made: Cell<u64>,
+    /// That of the work which is being polled.
+    pub rank: Cell<Rank>,
+    behind_since: Cell<Option<Time>>,
 }
 
 impl Executor {
     pub fn new(now: Time) -> Self {
         let ready = Ready {
             queue: Mutex::default(),
+            upkeep: Mutex::default(),
             home: thread::current().id(),
             wake_driver: Mutex::default(),
         };
@@ -88,6 +127,8 @@ impl Executor {
             ready: Arc::new(ready),
             timers: RefCell::default(),
             timers_made: Cell::new(0),
+            rank: Cell::default(),
+            behind_since: Cell::new(None),
         }
     }
 
@@ -131,10 +172,35 @@ impl Executor {
         while let Some(waker) = self.pop_due_timer() {
             waker.wake();
         }
-        for _ in 0..POLLS_PER_TURN {
+        let mut polls = 0;
+        self.poll_ready(&mut polls);
+        let is_behind = !lock(&self.ready.queue).is_empty();
+        self.behind_since.update(|since| is_behind.then(|| since.unwrap_or(self.now())));
+        for _ in 0..UPKEEP_PER_TURN {
+            let Some(deferral) = lock(&self.ready.upkeep).pop_front() else { break };
+            deferral.queued.store(false, Ordering::Release);
+            let task = lock(&deferral.task).clone();
+            task.wake();
+            self.poll_ready(&mut polls);
+        }
+    }
+
+    fn poll_ready(&self, polls: &mut usize) {
+        while *polls < POLLS_PER_TURN {
             let Some(signal) = lock(&self.ready.queue).pop_front() else { break };
             self.poll(&signal);
+            *polls += 1;
         }
+    }
+
+    /// Since when no turn has had time for all awaited tasks.
+    pub fn behind_since(&self) -> Option<Time> {
+        self.behind_since.get()
+    }
+
+    pub fn deferral(&self) -> Arc<Deferral> {
+        let (task, ready) = (Mutex::new(Waker::noop().clone()), Arc::downgrade(&self.ready));
+        Arc::new(Deferral { task, queued: AtomicBool::new(false), ready })
     }
 
     fn pop_due_timer(&self) -> Option<Waker> {
@@ -160,7 +226,7 @@ impl Executor {
     }
 
     pub fn has_ready_tasks(&self) -> bool {
-        !lock(&self.ready.queue).is_empty()
+        !lock(&self.ready.queue).is_empty() || !lock(&self.ready.upkeep).is_empty()
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

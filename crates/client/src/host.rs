@@ -12,6 +12,7 @@ use crate::accuse::Evidence;
 use crate::deputies::{Deputies, Duty, Staff};
 use crate::executor::Executor;
 use crate::helpers::{Helpers, Job};
+use crate::line::Line;
 use crate::links::Links;
 use crate::listing::InboxSizes;
 use crate::mailbox::Delivery;
@@ -37,6 +38,7 @@ pub(crate) struct Shared {
     pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
     pub queues: RefCell<Queues>,
+    pub line: Line,
     pub path: RefCell<Path>,
     pub watches: Cell<u32>,
     pub outdated: Cell<Option<Level>>,
@@ -81,6 +83,7 @@ impl Host {
             evidence: RefCell::default(),
             prices: RefCell::default(),
             queues: RefCell::default(),
+            line: Line::default(),
             path: RefCell::default(),
             watches: Cell::new(0),
             outdated: Cell::new(None),

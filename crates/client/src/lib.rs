@@ -7,7 +7,8 @@
 //!
 //! From the bottom up: `links` sends one request to one node until it is answered, `lookup` finds
 //! the group of an address, `exchange` puts one request to a group and follows that group's
-//! changes, and the operations count the answers.
+//! changes, and the operations count the answers. `line` says when new work may begin, and `rank`
+//! what goes first once it has.
 
 mod abridging;
 mod accuse;
@@ -25,6 +26,7 @@ mod host;
 mod inbox;
 mod lane;
 mod latest;
+mod line;
 mod links;
 mod listing;
 mod lookup;
@@ -32,6 +34,7 @@ mod mailbox;
 pub mod names;
 mod path;
 mod queues;
+mod rank;
 mod read;
 mod register;
 mod report;
@@ -55,9 +58,11 @@ pub use executor::{Sleep, Task, yield_now};
 pub use helpers::Job;
 pub use host::{Host, Stats};
 pub use inbox::{Access, spare_inbox};
+pub use line::Backlog;
 pub use listing::Bookmarks;
 pub use lookup::Located;
 pub use queues::Place;
+pub use rank::{Rank, Ranked};
 pub use read::{Marked, Reading, Standing};
 pub use register::{Outbid, Register};
 pub use report::{Operation, Report};

@@ -8,6 +8,8 @@ use std::task::{Context, Poll, Waker};
 use thistle_overlay::GroupId;
 use thistle_protocol::Reply;
 
+use crate::Rank;
+
 /// What one call may have unread. Only a flood comes near it, and that leaves the other members their room.
 const UNREAD_BYTES: usize = 4 << 20;
 
@@ -22,6 +24,7 @@ struct Unread {
     replies: VecDeque<(Delivery, usize)>,
     bytes_by_call: BTreeMap<u64, usize>,
     waker: Option<Waker>,
+    rank: Rank,
 }
 
 /// Where the replies to one operation's calls wait for it.
@@ -29,8 +32,18 @@ struct Unread {
 pub(crate) struct Mailbox(Rc<RefCell<Unread>>);
 
 impl Mailbox {
+    /// That of the operation.
+    #[allow(dead_code)]
+    pub fn rank(&self) -> Rank {
+        self.0.borrow().rank
+    }
+
+    pub fn set_rank(&self, rank: Rank) {
+        self.0.borrow_mut().rank = rank;
+    }
+
     pub fn deliver(&self, delivery: Delivery) {
-        let Unread { replies, bytes_by_call, waker } = &mut *self.0.borrow_mut();
+        let Unread { replies, bytes_by_call, waker, .. } = &mut *self.0.borrow_mut();
         let bytes = size_of::<Delivery>() + borsh::object_length(&delivery.reply).unwrap_or(0);
         let held = bytes_by_call.entry(delivery.call).or_default();
         if *held + bytes <= UNREAD_BYTES {
@@ -43,7 +56,7 @@ impl Mailbox {
     }
 
     pub fn poll(&self, context: &Context<'_>) -> Poll<Delivery> {
-        let Unread { replies, bytes_by_call, waker } = &mut *self.0.borrow_mut();
+        let Unread { replies, bytes_by_call, waker, .. } = &mut *self.0.borrow_mut();
         let Some((delivery, bytes)) = replies.pop_front() else {
             bytes_by_call.clear();
             *waker = Some(context.waker().clone());

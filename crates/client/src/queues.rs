@@ -19,7 +19,7 @@ use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, SLOW, Window};
 
 use crate::lane::Lane;
 use crate::sync::{Notify, Semaphore};
-use crate::{Client, Error, yield_now};
+use crate::{Client, Error, Rank};
 
 /// One core finishes this many transactions in about a third of a second. It halves on full links,
 /// whose queues take seconds to drain.
@@ -32,9 +32,6 @@ const STORES: Window = Window::new(512, Duration::from_millis(1250));
 const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
 const MAX_STEPS_HELD_UP: usize = 4;
-/// So many transactions start in one turn before each waits to see how those before it fare.
-const PROMPT_STARTS: u32 = 8;
-const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Unused queues are forgotten when there are this many.
 const SWEEP_AT_QUEUES: usize = 1024;
 
@@ -42,6 +39,8 @@ const SWEEP_AT_QUEUES: usize = 1024;
 pub(crate) struct Queue {
     /// Held by the first who waits.
     head: Semaphore,
+    /// Upkeep joins the others one by one.
+    upkeep_head: Semaphore,
     window: Cell<Window>,
     /// The places that are taken, by number, and when each lapses.
     places: RefCell<BTreeMap<u64, Time>>,
@@ -64,7 +63,18 @@ impl Queue {
     fn new(window: Window) -> Rc<Self> {
         let (places, entered, freed, worked_at, works_since) = Default::default();
         let (head, window, quickest) = (Semaphore::new(1), Cell::new(window), Duration::MAX.into());
-        Rc::new(Self { head, window, places, entered, freed, worked_at, works_since, quickest })
+        let upkeep_head = Semaphore::new(1);
+        Rc::new(Self {
+            head,
+            upkeep_head,
+            window,
+            places,
+            entered,
+            freed,
+            worked_at,
+            works_since,
+            quickest,
+        })
     }
 
     /// Takes a sign of overload.
@@ -97,45 +107,49 @@ impl Queue {
     /// group must not keep back the payments that go elsewhere.
     fn hold_up(&self, client: &Client, lane: Lane) -> Option<Rc<()>> {
         let counts = matches!(lane, Lane::Store | Lane::Write)
+            && client.rank() == Rank::Awaited
             && client.now() - self.worked_at.get() < LONGEST_TIMEOUT;
         counts.then(|| Rc::clone(&client.shared.queues.borrow().held_up))
     }
 
     pub async fn enter(self: &Rc<Self>, client: &Client) -> Place {
+        let _upkeep_head = match client.rank() {
+            Rank::Awaited => None,
+            Rank::Upkeep => Some(self.upkeep_head.acquire().await),
+        };
         let _head = self.head.acquire().await;
-        self.take_place(client).await
-    }
-
-    async fn take_place(self: &Rc<Self>, client: &Client) -> Place {
         let number = self.entered.replace(self.entered.get() + 1);
         self.await_room(client, number).await;
         Place { queue: Rc::clone(self), number }
     }
 
-    /// Waits until the older places leave room in the window, and then starts the time of this one.
-    async fn await_room(&self, client: &Client, number: u64) {
-        loop {
-            let now = client.now();
-            let size = self.window.get().size(now);
-            {
-                let mut places = self.places.borrow_mut();
-                if places.len() >= size {
-                    places.retain(|_, lapse| *lapse > now);
-                }
-                if places.len() < size || places.range(..number).count() < size {
-                    places.insert(number, now + LONGEST_TIMEOUT);
-                    return;
-                }
-            }
-            let lapse = self
-                .places
-                .borrow()
-                .values()
-                .copied()
-                .filter(|lapse| *lapse > now)
-                .fold(now + LONGEST_TIMEOUT, Time::min);
-            select(self.freed.notified(), client.sleep_until(lapse)).await;
+    /// Starts the time of a place, if the older ones leave room in the window.
+    fn find_room(&self, now: Time, number: u64) -> bool {
+        let (size, mut places) = (self.window.get().size(now), self.places.borrow_mut());
+        if places.len() >= size {
+            places.retain(|_, lapse| *lapse > now);
         }
+        let has_room = places.len() < size || places.range(..number).count() < size;
+        if has_room {
+            places.insert(number, now + LONGEST_TIMEOUT);
+        }
+        has_room
+    }
+
+    async fn await_room(&self, client: &Client, number: u64) {
+        while !self.find_room(client.now(), number) {
+            self.await_freed(client, LONGEST_TIMEOUT).await;
+        }
+    }
+
+    /// Waits until a place is given up or lapses, or for `limit`.
+    async fn await_freed(&self, client: &Client, limit: Duration) {
+        let now = client.now();
+        let lapses = |places: &BTreeMap<u64, Time>| {
+            places.values().copied().filter(|lapse| *lapse > now).fold(now + limit, Time::min)
+        };
+        let lapse = lapses(&self.places.borrow());
+        select(self.freed.notified(), client.sleep_until(lapse)).await;
     }
 }
 
@@ -177,50 +191,43 @@ pub(crate) struct Queues {
     sweep_at: usize,
     /// Cloned by each step of a payment that has lately begun to wait for a group that works.
     held_up: Rc<()>,
-    /// The last turn in which transactions started, and how many did.
-    starts: (Time, u32),
-}
-
-impl Queues {
-    fn count_start(&mut self, now: Time) -> u32 {
-        self.starts = (now, if self.starts.0 == now { self.starts.1.saturating_add(1) } else { 1 });
-        self.starts.1
-    }
 }
 
 impl Default for Queues {
     fn default() -> Self {
-        let (requests, held_up, starts) = Default::default();
+        let (requests, held_up) = Default::default();
         Self {
             transactions: Queue::new(TRANSACTIONS),
             requests,
             sweep_at: SWEEP_AT_QUEUES,
             held_up,
-            starts,
         }
     }
 }
 
 impl Client {
-    /// Waits until the host and the network have room for one more transaction. If nothing is
-    /// backed up, it takes no time.
-    pub async fn await_place(&self) -> Place {
-        let queue = Rc::clone(&self.shared.queues.borrow().transactions);
-        let _head = queue.head.acquire().await;
+    /// A place for one more transaction, if the host and the network have room.
+    pub(crate) fn take_transaction_place(&self) -> Option<Place> {
+        let (now, Queues { transactions: queue, held_up, .. }) =
+            (self.now(), &*self.shared.queues.borrow());
+        if Rc::strong_count(held_up) > MAX_STEPS_HELD_UP || self.links().is_backed_up(now) {
+            return None;
+        }
+        let number = queue.entered.replace(queue.entered.get() + 1);
+        queue.find_room(now, number).then(|| Place { queue: Rc::clone(queue), number })
+    }
+
+    /// Narrows the window of transactions if the network is strained. It is called once for each.
+    pub(crate) fn weigh_strain(&self) {
         if self.is_strained() {
-            queue.halve(self.now());
+            self.shared.queues.borrow().transactions.halve(self.now());
         }
-        // Those before may be about to find that their groups are full. But on a busy host, all who
-        // came meanwhile would start one by one, each after every other task.
-        if self.shared.queues.borrow_mut().count_start(self.now()) > PROMPT_STARTS {
-            yield_now().await;
-        }
-        while Rc::strong_count(&self.shared.queues.borrow().held_up) > MAX_STEPS_HELD_UP
-            || self.links().is_backed_up(self.now())
-        {
-            self.sleep(LOOK_PERIOD).await;
-        }
-        queue.take_place(self).await
+    }
+
+    /// Waits until a transaction's place is free, or for `limit`.
+    pub(crate) async fn await_freed_transaction(&self, limit: Duration) {
+        let queue = Rc::clone(&self.shared.queues.borrow().transactions);
+        queue.await_freed(self, limit).await;
     }
 
     pub(crate) fn queue(&self, group: GroupId, lane: Lane) -> Rc<Queue> {

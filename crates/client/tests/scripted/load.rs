@@ -12,7 +12,7 @@ use thistle_protocol::{Refusal, Reply, Request};
 use crate::member::Member;
 use crate::stage::{ROUND_TRIP, Stage, warm};
 
-fn key(number: u32) -> OneTimeKey {
+pub fn key(number: u32) -> OneTimeKey {
     OneTimeKey(PublicKey(hash("key", &number).0))
 }
 

@@ -6,6 +6,7 @@ mod inboxes;
 mod large;
 mod load;
 mod member;
+mod ranks;
 mod routing;
 mod slots;
 mod spends;
