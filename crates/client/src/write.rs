@@ -6,7 +6,7 @@ use thistle_crypto::Hash;
 use thistle_money::{BurnProof, Spend, TxId};
 use thistle_overlay::{Group, Seat};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
-use thistle_protocol::{Certificate, Refusal, Reply, Request, ShortCertificate, Time};
+use thistle_protocol::{Certificate, Peer, Refusal, Reply, Request, ShortCertificate, Time};
 
 use crate::certifier::Certifier;
 use crate::exchange::{Answer, Exchange};
@@ -42,6 +42,17 @@ impl Client {
         parents: Vec<Option<ShortCertificate>>,
         has_settle: bool,
     ) -> Result<Written, Error> {
+        self.write_observed(spend, parents, has_settle, |_, _| {}).await
+    }
+
+    /// The same, and it shows each member's answer but `Busy` to `observer`.
+    pub async fn write_observed(
+        &self,
+        spend: &Spend,
+        parents: Vec<Option<ShortCertificate>>,
+        has_settle: bool,
+        observer: impl FnMut(&Peer, &Reply),
+    ) -> Result<Written, Error> {
         let tx = spend.signed().map_or(TxId(Hash::default()), |signed| signed.tx);
         let mut write = Write {
             client: self,
@@ -56,7 +67,7 @@ impl Client {
         let request = Request::Write { spend: Box::new(spend.clone()), parents, has_settle };
         let fits = |bytes| bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES;
         let result = if borsh::object_length(&request).is_ok_and(fits) {
-            write.run(request).await
+            write.run(request, observer).await
         } else {
             Err(Error::Refused(Refusal::Oversized))
         };
@@ -78,12 +89,17 @@ struct Write<'a> {
 }
 
 impl Write<'_> {
-    async fn run(&mut self, request: Request) -> Result<Written, Error> {
+    async fn run(
+        &mut self,
+        request: Request,
+        mut observer: impl FnMut(&Peer, &Reply),
+    ) -> Result<Written, Error> {
         let client = self.client;
         let mut exchange = Exchange::start(client, request).await?;
         let (mut refusals, mut burns) = (Refusals::new(), Tally::new());
         loop {
             let answer = exchange.next().await?;
+            answer.iter().for_each(|answer| observer(&answer.from, &answer.reply));
             refusals.check(&exchange, answer.as_ref())?;
             let group = Rc::clone(exchange.group());
             if let Some(answer) = answer

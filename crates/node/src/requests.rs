@@ -302,7 +302,12 @@ impl Requests {
         let is_kept = match (is_write, shared.is_member(address)) {
             (true, true) => true,
             // Its sender takes this node for a member, and may be right. A node that is starting cannot tell.
-            (true, false) => asker.group != GroupId::NONE || shared.handover.is_none(),
+            // What another node passes on goes no further, or it could go round in circles.
+            (true, false) => {
+                asker.group != GroupId::NONE
+                    || shared.handover.is_none()
+                    || writes_money(request) && !shared.is_node(&asker.peer)
+            }
             (false, is_member) => is_member && self.held_bytes + bytes <= MAX_HELD_BYTES,
         };
         // Silence for minutes would fill the asker's window here, and hold up this node's other cells.
@@ -311,6 +316,9 @@ impl Requests {
         if is_kept && is_write && (is_far_off || shared.handover.is_none()) {
             asker.is_too_early = true;
             return Some((arrival, GroupId::NONE));
+        } else if !is_kept && writes_money(request) {
+            shared.turn_away_unheard(asker, address);
+            return None;
         } else if !is_kept || is_far_off {
             shared.turn_away(asker, address);
             return None;

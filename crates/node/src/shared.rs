@@ -215,6 +215,12 @@ impl Shared {
         self.reply(asker, GroupId::NONE, Reply::Refused(Refusal::NotSealed));
     }
 
+    /// The same for a spend of money that it drops, and that its sender must not take for heard.
+    pub fn turn_away_unheard(&mut self, asker: &mut Asker, address: &Address) {
+        self.redirect(asker, address);
+        self.refuse(asker, GroupId::NONE, Refusal::Busy);
+    }
+
     fn redirect(&mut self, asker: &mut Asker, address: &Address) {
         if self.handover.is_some() {
             self.correct(asker, address, self.roster().group(position_of(address)).id());

@@ -52,7 +52,7 @@ pub enum Refusal {
     /// A queue is full.
     #[error("the node is overloaded: try again later")]
     Busy,
-    /// The node is not a sealed member at the address.
+    /// The node is not a sealed member at the address. If it was sent a spend of money, that is on its disk.
     #[error("the node does not answer for this address now: try again later")]
     NotSealed,
     /// A ticket's draw is malformed or underpaid, or too few of those who made it are members.

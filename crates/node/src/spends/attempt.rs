@@ -121,6 +121,16 @@ impl Attempt {
         self.row.is_some()
     }
 
+    /// Answers for a node that cannot take it as a member yet. `NotSealed` says that money is on disk.
+    pub fn turn_away(&mut self, shared: &mut Shared, mut asker: Asker, kept: &mut Kept) {
+        let address = self.spend.address();
+        if draws::is_draw(&self.spend) || self.store(shared, kept) {
+            shared.turn_away_once_stored(&mut asker, &address);
+        } else {
+            shared.turn_away_unheard(&mut asker, &address);
+        }
+    }
+
     /// Keeps it, if there is room. Returns whether it is kept.
     pub fn keep(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
         if !self.is_kept && self.store(shared, kept) {
@@ -193,9 +203,9 @@ impl Attempt {
     /// A node that is no member passes a spend on until `f+1` members have it. Its client may have
     /// known better and be gone, or this node may be the only one that a partition let it reach.
     /// Returns whether the attempt goes on.
-    pub fn forward(&mut self, shared: &mut Shared, address: &Address) -> bool {
-        for mut waiter in self.waiters.drain(..) {
-            shared.turn_away_once_stored(&mut waiter.asker, address);
+    pub fn forward(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
+        for waiter in std::mem::take(&mut self.waiters) {
+            self.turn_away(shared, waiter.asker, kept);
         }
         let now = shared.now;
         match &mut self.step {

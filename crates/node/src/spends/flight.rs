@@ -82,6 +82,7 @@ impl Flight {
         spend: Box<Spend>,
         checked: Checked,
         certified: Vec<Vouched>,
+        kept: &mut Kept,
     ) {
         let asker = writer.map(|writer| writer.asker);
         let is_same = |attempt: &Attempt| {
@@ -109,8 +110,8 @@ impl Flight {
             attempt.step = Step::Unchecked;
         }
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
-        if let Some(mut asker) = asker.filter(|asker| asker.is_too_early) {
-            shared.turn_away_once_stored(&mut asker, &attempt.spend.address());
+        if let Some(asker) = asker.filter(|asker| asker.is_too_early) {
+            attempt.turn_away(shared, asker, kept);
         } else if let Some(writer) = writer {
             attempt.waiters.retain(|waiter| !waiter.asker.is_same(&writer.asker));
             if attempt.waiters.len() == MAX_WAITERS {
@@ -206,7 +207,7 @@ impl Flight {
                 .iter_mut()
                 .for_each(|attempt| attempt.start_check(shared, address, parents));
         } else {
-            self.attempts.retain_mut(|attempt| attempt.forward(shared, address));
+            self.attempts.retain_mut(|attempt| attempt.forward(shared, kept));
         }
         self.attempts.retain_mut(|attempt| attempt.persist(shared, address, kept));
         let is_wanted = |row| self.attempts.iter().any(|attempt| attempt.row == Some(row));

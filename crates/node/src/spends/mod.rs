@@ -124,7 +124,7 @@ impl Spends {
         }
         self.senders.insert(address, (Sender::of(&asker.peer), parent_count(&spend)));
         let mut flight = self.take_flight(&address);
-        flight.join(shared, Some(writer), spend, checked, certified);
+        flight.join(shared, Some(writer), spend, checked, certified, &mut self.kept);
         self.fly(shared, address, flight)
     }
 
@@ -144,7 +144,7 @@ impl Spends {
             && let Ok(checked) = spend.check(shared.network.genesis())
         {
             let mut flight = Flight::default();
-            flight.join(shared, None, spend, checked, Vec::new());
+            flight.join(shared, None, spend, checked, Vec::new(), &mut self.kept);
             return self.fly(shared, address, flight);
         }
         Ok(())

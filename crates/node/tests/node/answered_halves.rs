@@ -1,6 +1,6 @@
 //! A half of a conflict that a member has answered with more than "try again" burns its key.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -79,9 +79,7 @@ pub fn burns_within_a_minute(scene: &mut Scene, spend: &Spend) -> bool {
 fn a_member_with_no_room_does_not_say_that_it_keeps_a_spend() {
     let mut scene = Scene::new(NODES);
     let (loner, second) = conflict(&mut scene);
-    for name in 1000..3100 {
-        scene.send_write(loner, &scene.world.purse(1).pay(name).1.pay(0).0);
-    }
+    fill_room(&mut scene, loner);
     scene.world.run_for(SOON / 2);
     let client = std::mem::replace(&mut scene.client, scene.world.add_client());
     assert_eq!(first_reply(&mut scene, loner, &second), Some(KEPT), "a newcomer finds room");
@@ -89,6 +87,66 @@ fn a_member_with_no_room_does_not_say_that_it_keeps_a_spend() {
     scene.client = client;
     let busy = Reply::Refused(Refusal::Busy);
     assert_eq!(first_reply(&mut scene, loner, &unpaid), Some(busy), "it has no room");
+}
+
+/// Leaves a cut-off node no room for another spend of the scene's client.
+fn fill_room(scene: &mut Scene, node: Id) {
+    for name in 1000..3100 {
+        scene.send_write(node, &scene.world.purse(1).pay(name).1.pay(0).0);
+    }
+}
+
+#[test]
+fn a_node_that_is_no_member_or_is_starting_says_busy_when_it_has_no_room() {
+    for is_starting in [false, true] {
+        let mut scene = Scene::new(20);
+        let half = scene.paid(100).pay(101).0;
+        let group = scene.world.group(half.address());
+        let is_chosen = |node: &Id| group.contains(node) == is_starting;
+        let node = scene.world.nodes().into_iter().find(is_chosen).unwrap();
+        scene.isolate(node);
+        if is_starting {
+            scene.world.wipe(node);
+        }
+        fill_room(&mut scene, node);
+        assert_eq!(first_reply(&mut scene, node, &half), Some(Reply::Refused(Refusal::Busy)));
+    }
+}
+
+#[test]
+fn a_half_burns_its_key_although_its_sender_did_not_take_the_node_for_a_member() {
+    let mut scene = Scene::new(20);
+    let coin = scene.paid(100);
+    let ([first, second], group) =
+        ([101, 102].map(|to| coin.pay(to).0), scene.world.group(coin.key().address()));
+    scene.write(&first).unwrap();
+    let stranger = scene.world.nodes().into_iter().find(|node| !group.contains(node)).unwrap();
+    assert_eq!(scene.offer(stranger, &second), Reply::Refused(Refusal::NotSealed));
+    scene.world.restart(stranger);
+    scene.await_records(&group, first.address(), is_burnt);
+}
+
+#[test]
+fn a_client_goes_on_until_a_node_that_had_no_room_takes_its_half() {
+    let mut scene = Scene::new(NODES);
+    let (loner, second) = conflict(&mut scene);
+    scene.world.wipe(loner);
+    fill_room(&mut scene, loner);
+    let others = Vec::from_iter(scene.world.nodes().into_iter().filter(|node| *node != loner));
+    scene.world.partition(&[scene.client], &others);
+    let (client, half) = (scene.world.client(scene.client), second.clone());
+    let is_answered = Rc::new(Cell::new(false));
+    let noted = Rc::clone(&is_answered);
+    let _write = scene.world.spawn(scene.client, async move {
+        let client = client.with_patience(60 * SOON);
+        client.write_observed(&half, Vec::new(), true, |_, _| noted.set(true)).await
+    });
+    assert!(!scene.world.run_until(SOON, |_| is_answered.get()), "it passes for heard");
+    scene.world.heal();
+    scene.world.partition(&[scene.client], &others);
+    assert!(scene.world.run_until(30 * SOON, |_| is_answered.get()), "the client has given up");
+    scene.world.isolate(scene.client);
+    assert!(burns_within_a_minute(&mut scene, &second), "the key never burnt");
 }
 
 #[test]

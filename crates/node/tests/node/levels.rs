@@ -7,7 +7,9 @@ use std::time::Duration;
 use thistle_liar::Plot;
 use thistle_membership::wire;
 use thistle_overlay::GroupId;
+use thistle_protocol::replication::{Key, Kind};
 use thistle_protocol::{Level, Levels, Message, Refusal, Reply, Request, Unknown};
+use thistle_store::{Store, StoreExt, Table};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -111,6 +113,26 @@ fn no_level_is_due_while_a_cell_is_stalled_although_its_silent_members_were_evic
     down.iter().for_each(|node| world.restart(*node));
     let is_over = |world: &World| world.honest_nodes().all(|(_, it)| it.level() == NEXT);
     assert!(world.run_until(Duration::from_secs(300), is_over));
+}
+
+#[test]
+#[should_panic(expected = "cannot start: the store is at level")]
+fn a_store_of_a_later_level_is_refused_for_that_although_a_payment_was_under_way() {
+    const ITEMS: Table = Table(1);
+    const UNSETTLED: Table = Table(26);
+    const LEVEL: Table = Table(43);
+    let mut scene = Scene::new(7);
+    let (node, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(1).0);
+    assert!(matches!(scene.offer(node, &spend), Reply::Acknowledged(_)));
+    scene.world.crash(node);
+    let (mut disk, address) = (scene.world.disk(node), spend.address());
+    assert!(disk.get(UNSETTLED, &address.0.0).unwrap().is_some(), "no witness waits");
+    let key = borsh::to_vec(&Key { address, kind: Kind::Spend }).unwrap();
+    assert!(disk.get(ITEMS, &key).unwrap().is_some(), "it has no record");
+    disk.put(ITEMS, &key, b"a record of the next level".to_vec());
+    disk.save(LEVEL, &[], &NEXT);
+    disk.sync().unwrap();
+    scene.world.restart(node);
 }
 
 fn date(scene: &mut Scene) -> Option<Duration> {

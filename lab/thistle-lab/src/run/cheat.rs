@@ -12,7 +12,7 @@ use thistle_fleet::{Condition, Side};
 use thistle_history::Recorder;
 use thistle_money::{Amount, Coin, Input, Lock, Note, Origin, Paid, Spend, WalletKeys};
 use thistle_overlay::Group;
-use thistle_protocol::{ShortCertificate, Time, position_of};
+use thistle_protocol::{Peer, Reply, ShortCertificate, Time, position_of};
 
 use super::{game::Game, witness::Errand};
 use crate::wallets::{Cue, Encoded, Label, Memo};
@@ -107,7 +107,7 @@ pub async fn offer(game: Arc<Game>, client: Client, side: Side, half: Half) {
     hand_over();
 }
 
-/// Writes until the spend has reached an honest member, and no longer: from then on the nodes alone must
+/// Writes until an honest member has answered for the spend, and no longer: from then on the nodes alone must
 /// bring the two halves together. Gives the vouches, if it is saved.
 async fn deliver(
     game: &Game,
@@ -122,12 +122,19 @@ async fn deliver(
             && group.count(|key| believed.contains(key) && game.fleet.condition(key) == listener)
                 > 0
     };
+    let mut is_kept = false;
     loop {
         // A client that is cut off sends only to the group that it knew before.
         let Ok(Located { group, .. }) = client.locate(spend.address()).await else { continue };
         let was_heard = is_heard_in_partition(&group);
-        match client.write_with(spend, Vec::new(), true).await {
-            Err(Error::Unknown) if was_heard && is_heard_in_partition(&group) => return None,
+        // A member that looks ready may have been down or starting whenever the request came.
+        let observer = |from: &Peer, _: &Reply| {
+            is_kept |= game.fleet.condition(&from.key) != Condition::Lying;
+        };
+        match client.write_observed(spend, Vec::new(), true, observer).await {
+            Err(Error::Unknown) if is_kept && was_heard && is_heard_in_partition(&group) => {
+                return None;
+            }
             Err(Error::Unknown | Error::Unavailable) => {}
             Err(Error::Refused(refusal)) => {
                 game.note(format!("half of a double spend was refused: {refusal}"));
