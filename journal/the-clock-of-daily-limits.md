@@ -3,11 +3,11 @@
 **Problem.** Each row of a tally had a date, a running time and a second date for corrections, and each run kept the earliest and the latest date that it had seen. Five bugs came from some row getting some wrong date.
 The last was [nodes-slow-clock-renews-a-daily-limit](bugs/nodes-slow-clock-renews-a-daily-limit.md). At level 1, and on a machine that runs both the server and the nodes, one wrong date and a restart still renewed a limit.
 
-**Decision.** A row has one number, from a clock that counts only time that has surely passed (`crates/serve/src/allowance/clock.rs`).
+**Decision.** A row has its boot and one number, from a clock that counts only time that has surely passed (`crates/serve/src/allowance/clock.rs`).
 
 - Within a boot, that is the kernel's uptime, also while no server runs. No date is read for it.
 - Across a reboot, it is the earlier of the two dates now, less the latest that either showed in the boot before. So one right date on each side is enough. If the nodes told none on either side, the reboot took no time.
-- That gap is learnt only when the nodes answer. What this run has charged by then moves with the clock.
+- That gap is learnt only when the nodes answer. It only hides the rows of earlier boots, and each boot works it out anew. At first it was added to the clock, so that [one wrong boot erased them](bugs/wrong-date-erases-daily-tally.md).
 
 | Option | Verdict |
 |---|---|

@@ -35,4 +35,5 @@ A row from that time gets a date in the far future. The rule for such dates then
 The last step of the script of wrong-date-locks-limited-token moves only the server's date and expects a fresh limit. That is now refused, as it must be. With the nodes' dates moved too, it pays.
 
 **What is left.** A reboot passes for a day's rest if the machine's date and the nodes' are both ahead after it, or were both behind before it. One machine that runs the server and most nodes has only one date.
-The disk and all clocks are then as after a real night. `nor_do_two_wrong_dates` in `crates/serve/src/allowance/tests.rs` is expected to fail.
+The disk and all clocks are then as after a real night, for which `with_right_dates_the_count_is_exact_and_with_one_wrong_it_is_never_too_low` demands a fresh limit. So no rule passes both tests.
+To count every such charge is the first option above, which cuts the limit of each till that is off at night. `nor_do_two_wrong_dates` in `crates/serve/src/allowance/tests.rs` is expected to fail.

@@ -16,5 +16,10 @@
 
 [One clock](../the-clock-of-daily-limits.md) has since replaced this fix and its tests.
 
-**Open again,** in one case. An idle boot in which both the machine's date and the nodes' are a day ahead erases the tally, also for later boots with right dates.
-`an_idle_boot_under_two_wrong_dates_changes_no_later_allowance` is expected to fail.
+**It came back** in one case. An idle boot in which both the machine's date and the nodes' were a day ahead erased the tally, also for later boots with right dates. That clock added the gap of a reboot to itself, for good.
+
+**Second fix.** Only uptime deletes a row. The dates of the present boot may hide one, measured from the dates of the boot that made it. So a boot in between changes nothing, whether its dates were ahead or behind.
+
+**Tests.** `an_idle_boot_under_two_wrong_dates_changes_no_later_allowance` failed before. `no_series_of_idle_boots_under_wrong_dates_frees_a_payment_or_a_lost_charge` is the seeded form.
+
+**Cost.** Rows stay on disk for a day of uptime. Until the nodes have told their date, all of those count.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::clock::{Kept, Minute};
+use super::clock::{Kept, Minute, Moment};
 use super::tally::Asked;
 
 /// A change to what is on disk. Zero units delete the record. Add variants at the end, and change nothing.
@@ -28,14 +28,15 @@ pub enum Record {
     },
     OldRunningTime(Minute),
     Paid {
-        since: Minute,
+        since: Moment,
         units: u64,
     },
     Charged {
         id: String,
-        since: Minute,
+        since: Moment,
         units: u64,
         asked: Asked,
+        has_lapsed: bool,
     },
     Clock(Kept),
 }
@@ -55,7 +56,9 @@ impl Record {
             Self::OldestPaid { date, units } | Self::OldPaid(OldSum { date, units, .. }) => {
                 (format!("at {date}"), *units == 0)
             }
-            Self::Paid { since, units } => (format!("since {since}"), *units == 0),
+            Self::Paid { since, units } => {
+                (format!("since {} {}", since.minute, since.era), *units == 0)
+            }
             Self::OldestCharged { id, units, .. }
             | Self::OldCharged { id, sum: OldSum { units, .. }, .. }
             | Self::Charged { id, units, .. } => (format!("for {id}"), *units == 0),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_wallet::Fingerprint;
 
-use super::clock::{Clock, Minute, Reading, is_over};
+use super::clock::{Clock, Moment, Reading};
 use super::record::{OldSum, Record};
 
 /// A charge with more kinds of request stands for any.
@@ -48,7 +48,7 @@ pub enum Fate {
 struct Charge {
     units: u64,
     /// Its last request.
-    since: Minute,
+    since: Moment,
     asked: Asked,
     /// The calls that may still order it.
     callers: usize,
@@ -56,35 +56,30 @@ struct Charge {
     is_inherited: bool,
     /// So this store knows of all that it may have paid.
     is_of_this_run: bool,
-    was_asked_in_this_run: bool,
+    /// Its order was lost, and the dates of some boot have shown a day since. It counts again if others do not.
+    has_lapsed: bool,
 }
 
 impl Charge {
-    fn new(units: u64, since: Minute, asked: Asked, is_inherited: bool) -> Self {
-        let (is_of_this_run, was_asked_in_this_run) = (!is_inherited, !is_inherited);
-        Self {
-            units,
-            since,
-            asked,
-            callers: 0,
-            is_inherited,
-            is_of_this_run,
-            was_asked_in_this_run,
-        }
+    fn new(units: u64, since: Moment, asked: Asked, is_inherited: bool) -> Self {
+        let is_of_this_run = !is_inherited;
+        Self { units, since, asked, callers: 0, is_inherited, is_of_this_run, has_lapsed: false }
+    }
+
+    fn counts(&self, clock: &Clock) -> bool {
+        !self.has_lapsed || clock.counts(self.since)
     }
 
     fn record(&self, id: &str) -> Record {
-        let Self { units, since, .. } = *self;
-        Record::Charged { id: id.to_owned(), since, units, asked: self.asked.clone() }
+        let Self { units, since, has_lapsed, .. } = *self;
+        Record::Charged { id: id.to_owned(), since, units, asked: self.asked.clone(), has_lapsed }
     }
 }
 
 #[derive(Default)]
 pub struct Tally {
     clock: Clock,
-    paid: BTreeMap<Minute, u64>,
-    /// This run's part of that.
-    paid_in_this_run: BTreeMap<Minute, u64>,
+    paid: BTreeMap<Moment, u64>,
     charges: HashMap<String, Charge>,
     unsaved: Vec<Record>,
 }
@@ -93,6 +88,7 @@ impl Tally {
     /// From all of a token's records.
     pub fn of(records: impl IntoIterator<Item = Record>) -> Self {
         let (mut tally, mut old_paid) = (Self::default(), Vec::new());
+        let old = |minute| Moment { minute, era: 0 };
         for record in records {
             let mut inherit = |id, units, since, asked| {
                 tally.charges.insert(id, Charge::new(units, since, asked, true));
@@ -102,45 +98,39 @@ impl Tally {
                 Record::OldestCharged { id, units, needs_booking, .. } => inherit(
                     id,
                     units,
-                    0,
+                    old(0),
                     if needs_booking { Asked::ByPayouts } else { Asked::ByAny },
                 ),
                 Record::OldPaid(OldSum { date, running_time, units, .. }) => {
                     old_paid.push((date, running_time, units))
                 }
                 Record::OldCharged { id, sum, asked } => {
-                    inherit(id, sum.units, sum.running_time, asked)
+                    inherit(id, sum.units, old(sum.running_time), asked)
                 }
                 Record::OldRunningTime(minutes) => tally.clock = Clock::after_running(minutes),
                 Record::Paid { since, units } => drop(tally.paid.insert(since, units)),
-                Record::Charged { id, since, units, asked } => inherit(id, units, since, asked),
+                Record::Charged { id, since, units, asked, has_lapsed } => {
+                    let charge = Charge { has_lapsed, ..Charge::new(units, since, asked, true) };
+                    tally.charges.insert(id, charge);
+                }
                 Record::Clock(kept) => tally.clock = Clock::of(kept),
             }
         }
         for (date, since, units) in old_paid {
-            tally.change_paid(since, |it| it.saturating_add(units));
+            tally.add_paid(old(since), units);
             tally.unsaved.push(Record::OldestPaid { date, units: 0 });
         }
         tally
     }
 
-    /// Goes on to the present. Time that turns out to lie before this run makes nothing of this run older.
+    /// Goes on to the present. No date deletes a row.
     pub fn advance(&mut self, reading: Reading) {
-        if let gap @ 1.. = self.clock.advance(reading) {
-            for (since, units) in std::mem::take(&mut self.paid_in_this_run) {
-                self.change_paid(since, |it| it.saturating_sub(units));
-                self.add_paid(since + gap, units);
-            }
-            for (id, charge) in self.charges.iter_mut().filter(|it| it.1.was_asked_in_this_run) {
-                charge.since += gap;
-                self.unsaved.push(charge.record(id));
-            }
-        }
-        while let Some((&since, _)) = self.paid.first_key_value()
-            && is_over(since, self.clock.now())
+        let rows = || self.paid.keys().chain(self.charges.values().map(|it| &it.since));
+        self.clock.advance(reading, |era| rows().any(|it| it.era == era));
+        while let Some(row) = self.paid.first_entry()
+            && self.clock.has_outlived(*row.key())
         {
-            self.change_paid(since, |_| 0);
-            self.paid_in_this_run.remove(&since);
+            self.unsaved.push(Record::Paid { since: row.remove_entry().0, units: 0 });
         }
     }
 
@@ -153,25 +143,21 @@ impl Tally {
     }
 
     pub fn left_of(&self, limit: u64) -> u64 {
-        let charged = self.charges.values().map(|it| it.units);
-        self.paid.values().copied().chain(charged).fold(limit, u64::saturating_sub)
+        let charged = self.charges.values().filter(|it| it.counts(&self.clock)).map(|it| it.units);
+        let paid = self.paid.iter().filter(|it| self.clock.counts(*it.0)).map(|it| *it.1);
+        paid.chain(charged).fold(limit, u64::saturating_sub)
     }
 
-    fn change_paid(&mut self, since: Minute, change: impl FnOnce(u64) -> u64) {
-        let units = change(self.paid.remove(&since).unwrap_or(0));
-        self.paid.extend((units > 0).then_some((since, units)));
-        self.unsaved.push(Record::Paid { since, units });
-    }
-
-    fn add_paid(&mut self, since: Minute, units: u64) {
-        self.change_paid(since, |it| it.saturating_add(units));
-        let own = self.paid_in_this_run.entry(since).or_default();
-        *own = own.saturating_add(units);
+    fn add_paid(&mut self, since: Moment, units: u64) {
+        let sum = self.paid.entry(since).or_default();
+        *sum = sum.saturating_add(units);
+        self.unsaved.push(Record::Paid { since, units: *sum });
     }
 
     /// An id pays once, so it counts with the most that any request has named.
     pub fn cost_of(&self, id: &str, units: u64) -> u64 {
-        units.saturating_sub(self.charges.get(id).map_or(0, |it| it.units))
+        let charge = self.charges.get(id).filter(|it| it.counts(&self.clock));
+        units.saturating_sub(charge.map_or(0, |it| it.units))
     }
 
     pub fn count_charges(&self) -> usize {
@@ -186,10 +172,13 @@ impl Tally {
     pub fn charge(&mut self, id: &str, units: u64, request: Option<Fingerprint>) {
         let (now, asked) =
             (self.clock.now(), request.map_or(Asked::ByPayouts, |_| Asked::By(Vec::new())));
+        if self.charges.get(id).is_some_and(|it| !it.counts(&self.clock)) {
+            self.charges.remove(id);
+        }
         let charge = self.charges.entry(id.to_owned()).or_insert(Charge::new(0, now, asked, false));
         (charge.units, charge.since) = (charge.units.max(units), now);
         charge.asked.add(request);
-        (charge.callers, charge.was_asked_in_this_run) = (charge.callers + 1, true);
+        (charge.callers, charge.has_lapsed) = (charge.callers + 1, false);
         self.unsaved.push(charge.record(id));
     }
 
@@ -214,12 +203,19 @@ impl Tally {
             Fate::UnderWay => {
                 // With no fingerprint to go by, this store's order is taken for the one that was charged.
                 charge.is_inherited &= matches!(charge.asked, Asked::By(_));
+                if std::mem::take(&mut charge.has_lapsed) {
+                    self.unsaved.push(charge.record(id));
+                }
                 return Ok(());
             }
             Fate::Unbooked if charge.asked == Asked::ByPayouts => 0,
             Fate::Unheard | Fate::Unbooked
-                if charge.is_inherited && !is_over(charge.since, now) =>
+                if charge.is_inherited && !self.clock.has_outlived(charge.since) =>
             {
+                if !charge.has_lapsed && !self.clock.counts(charge.since) {
+                    charge.has_lapsed = true;
+                    self.unsaved.push(charge.record(id));
+                }
                 return Ok(());
             }
             Fate::Stopped | Fate::Unheard | Fate::Unbooked => 0,

@@ -208,7 +208,6 @@ fn nor_do_two_wrong_dates() {
 }
 
 #[test]
-#[should_panic(expected = "it passes its limit")] // Known bug: wrong-date-erases-daily-tally
 fn an_idle_boot_under_two_wrong_dates_changes_no_later_allowance() {
     let mut till = Till::new();
     till.pay(60);
@@ -218,6 +217,39 @@ fn an_idle_boot_under_two_wrong_dates_changes_no_later_allowance() {
         till.left_after(0)
     });
     assert_eq!(left, 40, "it passes its limit");
+}
+
+#[test]
+fn no_series_of_idle_boots_under_wrong_dates_frees_a_payment_or_a_lost_charge() {
+    for seed in 0..200_u32 {
+        let mut till = Till::new();
+        till.pay(40);
+        till.charge("lost", 20, request());
+        for step in 0..4_u32 {
+            let [own, nodes, minutes, ..] = hash("idle", &(seed, step)).0.map(usize::from);
+            till.reboot(1);
+            till.own_date = WRONG_DATES[own % 5];
+            till.nodes_date = WRONG_DATES.get(nodes % 6).copied();
+            till.settle("lost", Fate::Unheard);
+            till.left_after(minutes as Minute);
+        }
+        if seed % 2 == 0 {
+            till.reboot(1);
+        }
+        (till.own_date, till.nodes_date) = (TODAY, Some(TODAY));
+        assert_eq!(till.settle("lost", Fate::Unheard), 40, "it passes its limit at seed {seed}");
+    }
+}
+
+#[test]
+fn a_lost_charge_that_a_night_has_ended_covers_no_new_request() {
+    let mut till = Till::new();
+    till.charge("lost", 90, request());
+    till.reboot(DAY + 1);
+    assert_eq!(till.settle("lost", Fate::Unheard), 100);
+    assert_eq!(till.tally().cost_of("lost", 90), 90, "it passes its limit");
+    till.charge("lost", 10, request());
+    assert_eq!((till.left_after(0), till.tally.cost_of("lost", 90)), (90, 80));
 }
 
 #[test]
