@@ -13,5 +13,10 @@
 **Cost.** In such a file, some rows cannot leave out their empty last cells.
 
 **What is left.** A row that also leaves out its last cell has the usual width, and is refused [by what its cells hold](one-stray-comma-pays-another-column.md).
-No sign remains if all rows are like `ADDRESS,Acme,Inc,99.5,12`: no space follows the separator, and the true amount is whole. That is also a good row, with a second name and a deposit tag, so no reader can pay both rightly.
-`nor_is_one_read_that_looks_just_like_a_good_file` is expected to fail.
+No sign remains if all rows are like `ADDRESS,Acme,Inc,99.5,12`, which is also a good row with a second name and a deposit tag.
+
+**Second fix.** Such a row is refused unless something shows that words belong in that column: a heading such as `surname` or `city`, or a row with words there that cannot have moved.
+`nor_is_one_read_that_looks_just_like_a_good_file` failed before. The cost is a good file with two texts before each amount and a number after each, under a heading that is not known. It must quote one amount or move the column.
+
+**Still open.** `ADDRESS,Node 1,2,99.5,12` has a number where a number belongs. It is cell for cell a good row with a name, an uptime and a deposit tag, and `a_stray_separator_in_a_row_that_lacks_its_last_cell_is_refused` demands that those be read.
+To refuse it is to refuse every export with a name before the amount and a number after it. `a_name_that_ends_in_a_separator_and_a_number_moves_no_cell_unseen` is expected to fail.

@@ -1,4 +1,4 @@
-//! Names of columns that a reader would take for the memo's. An address or an amount under another name
+//! What the names of the other columns say of them. An address or an amount under another name
 //! cannot pass unseen, since no file does without them.
 
 use unicode_normalization::UnicodeNormalization;
@@ -17,4 +17,27 @@ pub fn resembles_memo(name: &str) -> bool {
         || strsim::damerau_levenshtein(&letters, "memo") <= 1
         // What some exchanges call it.
         || letters == "destinationtag"
+}
+
+/// Whether a column of this name holds words, so that a number there could not be right.
+pub fn is_of_words(name: &str) -> bool {
+    const WORDS: [&str; 15] = [
+        "first",
+        "last",
+        "company",
+        "team",
+        "department",
+        "role",
+        "city",
+        "country",
+        "email",
+        "note",
+        "notes",
+        "comment",
+        "description",
+        "month",
+        "status",
+    ];
+    let letters: String = name.to_lowercase().chars().filter(|it| it.is_alphabetic()).collect();
+    letters.ends_with("name") || WORDS.contains(&&*letters)
 }

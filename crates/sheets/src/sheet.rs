@@ -248,7 +248,7 @@ fn read(
     let Layout { address, amount, memo, .. } = layout;
     let columns = Columns { count: layout.header.len(), address, amount, memo };
     let memos = Memos::of(&layout.header, &records, columns, layout.delimiter.into());
-    let shifts = Shifts::of(&records, columns, layout.delimiter.into());
+    let shifts = Shifts::of(&layout.header, &records, columns, layout.delimiter.into());
     layout.narrowest = records.iter().map(Record::len).fold(layout.narrowest, usize::min);
     layout.odd_widths = OddWidths::of(&records, columns);
     let mut others = other_columns(&layout, &records)?;
@@ -762,9 +762,38 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
     fn nor_is_one_read_that_looks_just_like_a_good_file() {
         let read = rows(fill("address,name,uptime,amount,memo\n@,Acme,Inc,99.5,12\n").as_bytes());
+        assert!(read.is_err(), "the uptime is paid");
+    }
+
+    #[test]
+    fn words_before_the_amount_are_in_doubt_until_their_heading_or_another_row_shows_their_place() {
+        for delimiter in [",", ";", "\t", "|"] {
+            let file = |text: &str| format!("address,{text}\n").replace(',', delimiter);
+            for text in [
+                "name,uptime,amount,memo\n@,King,Ada,99,12\n@,Li,Bo,98,13",
+                "name,uptime,hours,amount,memo\n@,Acme,Inc,99.5,40,12",
+                "name,rate,amount,hours\n@,Acme,Inc,99.5,12",
+                "name,hours last month,amount,memo\n@,Acme,Inc,99.5,12",
+            ] {
+                assert_refused(&file(text), "row 2: the amount may be");
+            }
+            for text in [
+                "Vorname,Nachname,amount,memo\n@,Ada,King,12.5,4711",
+                "name,guild,amount,memo\n@,Ada,Smiths,12.5,4711\n@,Bo,Bakers,1.5,",
+                "name,guild,amount,memo\n@,Ada,Smiths,\"12.5\",4711",
+                "name,day,amount,memo\n@,Ada,2027-01-31,12.5,4711",
+            ] {
+                assert_eq!(rows(fill(&file(text)).as_bytes()).expect(text)[0].1, 12_500_000);
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
+    fn a_name_that_ends_in_a_separator_and_a_number_moves_no_cell_unseen() {
+        let read = rows(fill("address,name,uptime,amount,memo\n@,Node 1,2,99.5,12\n").as_bytes());
         assert!(read.is_err(), "the uptime is paid");
     }
 

@@ -1,6 +1,7 @@
 //! A row with a stray separator that also leaves out its last cell is as wide as a good one. Only what its
 //! cells hold can show that they have moved.
 
+use crate::headings::is_of_words;
 use crate::record::Record;
 use crate::widths::Columns;
 
@@ -11,12 +12,14 @@ pub struct Shifts {
     /// For each column, whether at least half of the rows have a number there.
     has_numbers: Vec<bool>,
     has_dates: Vec<bool>,
+    /// Whether words belong there, by its name or by a row whose cells cannot have moved.
+    holds_words: Vec<bool>,
     /// Some row spells out that its last cell is empty, as a spreadsheet does.
     keeps_empty_cells: bool,
 }
 
 impl Shifts {
-    pub fn of(rows: &[Record], columns: Columns, delimiter: char) -> Self {
+    pub fn of(header: &Record, rows: &[Record], columns: Columns, delimiter: char) -> Self {
         let [has_numbers, has_dates] = [is_number, is_date].map(|is_such| {
             let mut counts = vec![0; columns.count];
             for row in rows {
@@ -28,7 +31,19 @@ impl Shifts {
             counts.into_iter().map(|count| 2 * count >= rows.len()).collect()
         });
         let keeps_empty_cells = rows.iter().any(|it| it.get(columns.count - 1) == Some(""));
-        Self { columns, delimiter, has_numbers, has_dates, keeps_empty_cells }
+        let holds_words = header.iter().map(is_of_words).collect();
+        let mut shifts =
+            Self { columns, delimiter, has_numbers, has_dates, holds_words, keeps_empty_cells };
+        for row in rows {
+            if keeps_empty_cells || shifts.later_number(row).is_none() {
+                shifts
+                    .holds_words
+                    .iter_mut()
+                    .zip(row.iter())
+                    .for_each(|(is, it)| *is |= has_words(it));
+            }
+        }
+        shifts
     }
 
     pub fn check(&self, row: &Record) -> Result<(), String> {
@@ -52,14 +67,19 @@ impl Shifts {
         }
     }
 
-    /// A later number, if there is a sign that some text before the amount has pushed the true one there.
+    /// A number after the amount, if some text before that could have pushed the true one there.
+    fn later_number<'a>(&self, row: &'a Record) -> Option<&'a str> {
+        let Columns { address, amount, .. } = self.columns;
+        let other =
+            (amount + 1..row.len()).map(|column| row.cell(column)).find(|it| is_number(it))?;
+        (amount > address + 1 && row.runs_on(address + 1, amount, self.delimiter)).then_some(other)
+    }
+
+    /// The same, if there is a sign that it has, or if nothing shows that the words before the amount are in their place.
     fn other_amount<'a>(&self, row: &'a Record) -> Option<&'a str> {
         let Columns { address, amount, memo, .. } = self.columns;
         let (texts, next) = (address + 1, amount + 1);
-        let other = (next..row.len()).map(|column| row.cell(column)).find(|it| is_number(it))?;
-        if amount <= texts || !row.runs_on(texts, amount, self.delimiter) {
-            return None;
-        }
+        let other = self.later_number(row)?;
         let has_numbers = |column: usize| self.has_numbers.get(column) == Some(&true);
         let has_text = |column: usize| !row.cell(column).is_empty() && !is_number(row.cell(column));
         let is_out_of_place = |column: usize| {
@@ -77,7 +97,10 @@ impl Shifts {
                     is_fraction && memo == Some(next) && amount > texts + 1 && has_text(amount - 1)
                 }
             };
-        (reads_on(row, texts, amount) || has_stranger || has_odd_number).then_some(other)
+        let last_words = (texts + 1..amount).rfind(|column| has_words(row.cell(*column)));
+        let is_in_doubt = last_words.is_some_and(|column| !self.holds_words[column]);
+        (reads_on(row, texts, amount) || has_stranger || has_odd_number || is_in_doubt)
+            .then_some(other)
     }
 }
 
@@ -88,6 +111,10 @@ fn reads_on(row: &Record, first: usize, last: usize) -> bool {
     let is_spaced =
         |column| row.get(column).is_some_and(|it| it.starts_with(' ') && !is_padded(it));
     (first + 1..=last).any(|it| is_spaced(it) && !is_spaced(it - 1) && !row.cell(it).is_empty())
+}
+
+fn has_words(cell: &str) -> bool {
+    cell.contains(char::is_alphabetic)
 }
 
 fn is_number(cell: &str) -> bool {
