@@ -49,5 +49,5 @@ It ran the tests marked †, and judged the others by reading. Its own changes, 
 | The town's treasurers; the lab's players | `--again` only after a refusal, and slips; deputies' spends are read back | Stricter. No day requires `refused_slips` above 0 |
 | Users' copies of folders | Leave out sockets | As strict |
 | Mutants | Patterns follow the code. `log-plain-entry-uncounted` names another test | As strict. None was deleted |
-| The mutants `id-taken-twice` and `stop-passed-over`, after this review | A test of the fold catches them. The simulator's rival copies no longer do, in 8 seeds, nor the first in 56 more | Not reviewed. The likely cause is [the gate](one-gate.md), which keeps a void intent out of the log |
+| The mutants `id-taken-twice` and `stop-passed-over`, after this review | A test of the fold catches them. The simulator's rival copies no longer do, in 8 seeds, nor the first in 56 more | Was weaker, by a later review (a model), and is mended. [The gate](one-gate.md) withdraws a void intent, so either mutant alone leaves the simulator's fingerprint unchanged. With the gate's check out too, 8 of 8 seeds fail: those are the mutants `id-pays-twice` and `stopped-id-pays`. The test of the fold had only trips and closes. `an_intent_is_void_after_another_of_its_id_or_a_stop_of_its_life` has bare intents and refusals |
 | `docs/promises.md` | Three exceptions to a burn are gone. It now names nodes with no room, and non-members | Stronger on the whole. Those two are new in the text |

@@ -132,6 +132,25 @@ fn a_trip_counts_whole_or_not_at_all() {
 }
 
 #[test]
+fn an_intent_is_void_after_another_of_its_id_or_a_stop_of_its_life() {
+    for stop in [None, Some(Stop::Refuse), Some(Stop::Close)] {
+        let mut log = Log::unmoved();
+        let [first, late] = [0, 1].map(|at| log.payment("rent", coin(at)));
+        let (id, life, other) = (Text("rent".into()), Life::FIRST, log.payment("gas", coin(1)));
+        log.fold(&stop.map_or(intent(&first), |stop| Record::Stopped {
+            id,
+            life,
+            stop,
+            nonce: [0; 8],
+        }));
+        log.fold(&intent(&late));
+        assert!(!log.has(&late), "a void intent pays");
+        log.fold(&intent(&other));
+        assert!(log.has(&other), "a void intent has used its coin");
+    }
+}
+
+#[test]
 fn one_trip_does_not_use_a_coin_twice() {
     let mut log = Log::moved();
     let [rent, gas] = ["rent", "gas"].map(|id| log.payment(id, coin(0)));
