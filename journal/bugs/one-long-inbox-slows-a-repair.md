@@ -1,12 +1,15 @@
 # One long inbox slows a repair
 
-**Open.** **Found by** an independent tester (a model) of the core.
+**Found by** an independent tester (a model) of the core.
 
-**How it shows.** An offline wallet had 80,000 notes at one address, and a node lost its disk. At round trips of 200 ms it needed 683 s to serve again, where 10 minutes are promised.
+**How it showed.** An offline wallet had 80,000 notes at one address, and a node lost its disk. At round trips of 200 ms it needed 683 s to serve again, where 10 minutes are promised.
 With 60,000 notes it took 510 s, and 34 s if they lay at 200 addresses.
 
-**Cause.** `Scan::parts` splits a cell by position, and all of an inbox has one position. A part has one chunk in flight, so a round trip brings about 28 notes.
+**Cause.** `Scan::parts` splits a cell by position, and all of an inbox has one position. A part had one chunk in flight, so a round trip brought about 28 notes.
+Comparisons, clearances and the refills of standbys had the same limit, and the schedule took an inbox for an empty range.
 
-**Left to try.** Split a dense part by the notes' ids, or keep several chunks of a part in flight. Neither has been built. By reading, comparisons and the refills of standbys are as slow.
+**Fix.** Chunks and comparisons divide an inbox [into stripes of its ids](../long-inboxes.md). No message changes. The tester's script now takes 29 s, and its control 22.
 
-**Test.** `a_repair_is_about_as_quick_if_all_notes_lie_in_one_inbox`, in `crates/node/tests/node/long_inboxes.rs`, is expected to fail.
+**Cost.** About one chunk in 32 of a long inbox comes twice. A node of 0.7.0 still copies one slowly, whoever serves it.
+
+**Tests.** `a_repair_is_about_as_quick_if_all_notes_lie_in_one_inbox` and those of stripes, clearances and crashes, in `crates/node/tests/node/long_inboxes.rs`.

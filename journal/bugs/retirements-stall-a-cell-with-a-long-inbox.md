@@ -1,11 +1,14 @@
 # Retirements stall a cell with a long inbox
 
-**Open.** **Found by** an independent tester (a model) of the core.
+**Found by** an independent tester (a model) of the core.
 
-**How it shows.** Five of 12 nodes retired while an inbox held 60,000 notes. They went after a minute, and the cell stalled with no node silent. A payment to that wallet stayed open, and the cell had not reopened 100 s later.
+**How it showed.** Five of 12 nodes retired while an inbox held 60,000 notes. They went after a minute, and the cell stalled with no node silent. A payment to that wallet stayed open, and the cell had not reopened 100 s later.
 
-**Cause.** `Standbys::are_ready` waits 60 s at most, however well a successor is getting on. [This copy takes far longer](one-long-inbox-slows-a-repair.md), so three members of the new group are unsealed. By reading, any long copy does the same.
+**Cause.** `Standbys::are_ready` waited 60 s at most, however well a successor was getting on. [This copy took far longer](one-long-inbox-slows-a-repair.md), so three members of the new group were unsealed. Any long copy did the same.
+By reading there was a second way: a standby with notices from over 5 leavers took itself for cut off, copied nothing ahead, and said that it was ready.
 
-**Left to try.** Keep a leaver while the group needs it for a majority and a successor still makes progress. That needs a bound, or a liar that feigns progress holds it for good. Leaving and standing aside share this wait.
+**Fix.** A leaver [stays for any time](../long-inboxes.md#leavers) while its successor copies and over `f` of the new group are copying, silent or about to go. A notice always counts.
 
-**Test.** `leavers_wait_for_successors_that_copy_a_long_inbox`, in `crates/node/tests/node/long_inboxes.rs`, is expected to fail.
+**Cost.** Of several leavers, all but two wait for the slowest copy that they need. A leaver of 0.7.0 still goes after a minute.
+
+**Tests.** In `crates/node/tests/node/long_inboxes.rs`: `leavers_wait_for_successors_that_copy_a_long_inbox`, `no_number_of_retirements_stalls_a_cell_however_long_its_copies_take` and `two_liars_that_copy_for_ever_hold_a_leaver_for_a_minute`.

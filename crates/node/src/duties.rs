@@ -257,14 +257,15 @@ impl Duties {
         let is_live = shared.roster().get(&from.key).is_some_and(|seat| seat.stage.is_live());
         match (notice, &mut self.standbys) {
             (Notice::Leaving, _) if is_live => {
-                if self.leavers.add(shared.now, from.key) {
+                if self.leavers.add(shared.now, from.key, true) {
                     self.choose_cells(shared);
                 }
                 // The leaver takes an answer for a sign that the seat's disk is at work.
                 if shared.membership.is_missing(shared.now, &shared.key) {
                     return;
                 }
-                let is_ready = self.has_copies(shared);
+                let is_ready = self.has_copies(shared)
+                    || self.leavers.is_impatient(shared.now, &from.key) && !self.is_copying(shared);
                 if is_ready {
                     self.replicator.expect_hearing(shared.now);
                 }
@@ -283,7 +284,7 @@ impl Duties {
     /// Prepares as if the member had given notice.
     pub fn expect_eviction(&mut self, shared: &mut Shared, key: PublicKey) {
         self.wake();
-        if self.leavers.add(shared.now, key) {
+        if self.leavers.add(shared.now, key, false) {
             self.choose_cells(shared);
         }
         self.replicator.expect_hearing(shared.now);
@@ -497,7 +498,7 @@ impl Duties {
 
     fn may_resign(&mut self, shared: &mut Shared) -> bool {
         let standbys = self.standbys.get_or_insert_with(|| Standbys::new(shared.now));
-        if self.me.is_some_and(|me| !standbys.are_ready(shared, me.position)) {
+        if self.me.is_some_and(|me| !standbys.are_ready(shared, me.position, &self.leavers)) {
             self.courtesy.cancel();
             return false;
         }
@@ -517,13 +518,30 @@ impl Duties {
     /// Whether it has a base and a copy in every cell that someone may wait for.
     fn has_copies(&self, shared: &Shared) -> bool {
         let Some(handover) = &shared.handover else { return false };
-        let mut parts = self.replicator.close().iter().flat_map(|it| present_groups(shared, *it));
-        parts.all(|(cell, group)| {
-            let copied = group
-                .count(|key| self.replicator.covers(key, cell) && !self.replicator.trails(key))
-                + usize::from(handover.is_member(cell.first()));
-            handover.has_base(cell) && copied >= shared.network.quorum().majority()
+        self.close_groups(shared).all(|(cell, group)| {
+            handover.has_base(cell)
+                && has_majority(shared, cell, &group, |it| self.has_copy(it, cell))
         })
+    }
+
+    /// Whether it lacks the copy of such a cell, and enough members run for it to get one.
+    fn is_copying(&self, shared: &Shared) -> bool {
+        let runs = |key: &PublicKey| {
+            !shared.membership.is_missing(shared.now, key)
+                || shared.pipelines.is_heard(shared.now, key)
+        };
+        self.close_groups(shared).any(|(cell, group)| {
+            !has_majority(shared, cell, &group, |it| self.has_copy(it, cell))
+                && has_majority(shared, cell, &group, |it| *it != shared.key && runs(it))
+        })
+    }
+
+    fn close_groups(&self, shared: &Shared) -> impl Iterator<Item = (Cell, Group)> {
+        self.replicator.close().iter().flat_map(|it| present_groups(shared, *it))
+    }
+
+    fn has_copy(&self, of: &PublicKey, cell: Cell) -> bool {
+        self.replicator.covers(of, cell) && !self.replicator.trails(of)
     }
 
     /// A joiner gets its bases and its copies first, so that its cells pause only briefly.
@@ -549,8 +567,7 @@ impl Duties {
         let answers = |key: &PublicKey| {
             replicator.answered_at(key).is_some_and(|at| shared.now - at < ANNOUNCE_PATIENCE)
         };
-        let parts =
-            Vec::from_iter(replicator.close().iter().flat_map(|it| present_groups(shared, *it)));
+        let parts = Vec::from_iter(self.close_groups(shared));
         parts.iter().any(|(_, group)| group.count(answers) >= witnesses)
             && parts.iter().all(|(cell, group)| {
                 group.count(|key| replicator.covers(key, *cell)) >= witnesses
@@ -625,6 +642,17 @@ impl Duties {
         .flatten()
         .min()
     }
+}
+
+/// Whether the members that `counts` picks are a majority, together with this node if it is a member in `cell`.
+fn has_majority(
+    shared: &Shared,
+    cell: Cell,
+    group: &Group,
+    counts: impl Fn(&PublicKey) -> bool,
+) -> bool {
+    let is_member = shared.handover.as_ref().is_some_and(|it| it.is_member(cell.first()));
+    group.count(counts) + usize::from(is_member) >= shared.network.quorum().majority()
 }
 
 /// Must follow whatever may have the handover follow another zone, or a view there could go back.

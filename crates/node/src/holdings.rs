@@ -109,7 +109,7 @@ pub(crate) fn present_groups(shared: &Shared, cell: Cell) -> Vec<(Cell, Group)> 
     parts.map(|(part, _)| (part, roster.group(part.first()))).collect()
 }
 
-/// The members around `zone`, with this node and without a few that are silent or retiring.
+/// The members around `zone`, with this node and without those that are retiring and a few that are silent.
 fn likely_members(shared: &Shared, me: Position, zone: Prefix, leavers: &Leavers) -> Vec<Position> {
     let around = shared.roster().live_under(zone.widened(3));
     let is_going = |seat: &&Seat| {
@@ -119,7 +119,11 @@ fn likely_members(shared: &Shared, me: Position, zone: Prefix, leavers: &Leavers
     // When many are silent, it is more likely this node that is cut off.
     let is_partitioned =
         around.iter().filter(is_going).count() > shared.network.quorum().majority();
-    positions_with(around.iter().filter(|seat| is_partitioned || !is_going(seat)), me)
+    let is_staying = |seat: &&Seat| match is_partitioned {
+        true => !leavers.has_given_notice(shared.now, &seat.key),
+        false => !is_going(seat),
+    };
+    positions_with(around.iter().filter(is_staying), me)
 }
 
 /// Enough members to include the `count` closest to every address of `zone`, and `me`.

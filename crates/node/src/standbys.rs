@@ -16,7 +16,7 @@ use crate::shared::Shared;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 /// A notice or its answer holds for this long. A standby that says nothing is not waited for.
 const WORD_LASTS: Duration = Duration::from_secs(1);
-/// A standby may lie, or its cell may be stalled, so a leaver waits no longer than this.
+/// A standby may lie, or its cell may be stalled, so a leaver waits longer only to keep a majority.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough for the silent nodes of a lost machine to be evicted, even in the last turn.
 const STALL_PATIENCE: Duration = Duration::from_secs(300);
@@ -27,32 +27,63 @@ const MAX_LEAVERS: usize = 64;
 // One notice may be lost.
 const _: () = assert!(2 * NOTICE_INTERVAL.as_millis() < WORD_LASTS.as_millis());
 
-/// The standby's side: who has given notice, and until when that stands.
+/// The standby's side: who has given notice, or is about to be evicted.
 #[derive(Default)]
-pub(crate) struct Leavers(BTreeMap<PublicKey, Time>);
+pub(crate) struct Leavers(BTreeMap<PublicKey, Leaver>);
+
+#[derive(Default)]
+struct Leaver {
+    until: Time,
+    first_notice_at: Option<Time>,
+}
 
 impl Leavers {
-    /// Returns whether the notice is news.
-    pub fn add(&mut self, now: Time, key: PublicKey) -> bool {
-        self.0.retain(|_, until| *until > now);
-        (self.0.len() < MAX_LEAVERS || self.0.contains_key(&key))
-            && self.0.insert(key, now + COPY_LASTS).is_none()
+    /// Returns whether that is news.
+    pub fn add(&mut self, now: Time, key: PublicKey, is_notice: bool) -> bool {
+        self.0.retain(|_, leaver| leaver.until > now);
+        let is_new = !self.0.contains_key(&key);
+        if is_new && self.0.len() >= MAX_LEAVERS {
+            return false;
+        }
+        let leaver = self.0.entry(key).or_default();
+        leaver.until = now + COPY_LASTS;
+        let is_first_notice = is_notice && leaver.first_notice_at.is_none();
+        if is_first_notice {
+            leaver.first_notice_at = Some(now);
+        }
+        is_new || is_first_notice
+    }
+
+    fn get(&self, now: Time, key: &PublicKey) -> Option<&Leaver> {
+        self.0.get(key).filter(|leaver| leaver.until > now)
     }
 
     pub fn contains(&self, now: Time, key: &PublicKey) -> bool {
-        self.0.get(key).is_some_and(|until| *until > now)
+        self.get(now, key).is_some()
+    }
+
+    pub fn has_given_notice(&self, now: Time, key: &PublicKey) -> bool {
+        self.get(now, key).is_some_and(|leaver| leaver.first_notice_at.is_some())
+    }
+
+    /// Whether it has waited for so long that only a copy which is under way is worth more of that.
+    pub fn is_impatient(&self, now: Time, key: &PublicKey) -> bool {
+        self.get(now, key).and_then(|it| it.first_notice_at).is_some_and(|at| now - at >= PATIENCE)
+    }
+
+    /// Whether `key` is about to go, and lies before this node. Of two leavers, the later reckons with the earlier.
+    fn is_ahead(&self, shared: &Shared, key: &PublicKey) -> bool {
+        let seats = shared.roster().get(key).zip(shared.roster().get(&shared.key));
+        self.contains(shared.now, key)
+            && seats.is_some_and(|(seat, own)| seat.stage.is_live() && seat.position < own.position)
     }
 
     /// Whether the fleet could still evict a member if this node stood aside, and all that lie before
     /// it and have given notice went too. Two that went at once would both come back, and go again.
     fn leave_room(&self, shared: &Shared) -> bool {
-        let live = shared.roster().live();
-        let Some(own) = shared.roster().get(&shared.key) else { return true };
-        let is_ahead = |key: &&PublicKey| {
-            let seat = shared.roster().get(key).filter(|_| self.contains(shared.now, key));
-            seat.is_some_and(|seat| seat.stage.is_live() && seat.position < own.position)
-        };
-        live.len() > shared.network.quorum().size() + 1 + self.0.keys().filter(is_ahead).count()
+        let ahead = self.0.keys().filter(|key| self.is_ahead(shared, key)).count();
+        shared.roster().get(&shared.key).is_none()
+            || shared.roster().live().len() > shared.network.quorum().size() + 1 + ahead
     }
 }
 
@@ -68,12 +99,14 @@ pub(crate) struct Standbys {
     awaited: BTreeMap<PublicKey, Time>,
     /// Until when each member of those counts as running.
     heard: BTreeMap<PublicKey, Time>,
+    /// Those whose last word was that they are not ready. A copy that fills a link can lose the next words.
+    copying: BTreeSet<PublicKey>,
 }
 
 impl Standbys {
     pub fn new(now: Time) -> Self {
-        let (successions, clusters, awaited, heard) = Default::default();
-        Self { since: now, due: now, successions, clusters, awaited, heard }
+        let (successions, clusters, awaited, heard, copying) = Default::default();
+        Self { since: now, due: now, successions, clusters, awaited, heard, copying }
     }
 
     pub fn hear(&mut self, now: Time, from: &PublicKey, is_ready: bool) {
@@ -82,11 +115,12 @@ impl Standbys {
         }
         if let Some(until) = self.heard.get_mut(from) {
             *until = now + WORD_LASTS;
+            _ = if is_ready { self.copying.remove(from) } else { self.copying.insert(*from) };
         }
     }
 
     /// Gives notice again if it is time, and returns whether there is nobody left to wait for.
-    pub fn are_ready(&mut self, shared: &mut Shared, leaver: Position) -> bool {
+    pub fn are_ready(&mut self, shared: &mut Shared, leaver: Position, others: &Leavers) -> bool {
         let now = shared.now;
         if self.due <= now {
             self.due = now + NOTICE_INTERVAL;
@@ -105,6 +139,25 @@ impl Standbys {
         let waited = now - self.since;
         (waited >= PATIENCE || self.awaited.values().all(|until| *until <= now))
             && self.idlers(shared).is_empty()
+            && !self.is_needed(shared, others)
+    }
+
+    /// Whether a successor is still copying, and its group would be short of a majority. That holds a leaver
+    /// for any time. Liars cannot do so alone, since it takes over `f` members.
+    fn is_needed(&self, shared: &Shared, others: &Leavers) -> bool {
+        let is_copying = |peer: &Peer| {
+            self.copying.contains(&peer.key)
+                || self.awaited.get(&peer.key).is_some_and(|until| *until > shared.now)
+        };
+        let is_lacking = |peer: &&Peer| {
+            is_copying(peer)
+                || self.heard[&peer.key] <= shared.now
+                || others.is_ahead(shared, &peer.key)
+        };
+        let faults = shared.network.quorum().faults();
+        self.successions.iter().any(|(standby, group)| {
+            is_copying(standby) && group.iter().filter(is_lacking).count() > faults
+        })
     }
 
     /// The members that keep it from going, once they have had time to answer its notice.
@@ -114,7 +167,7 @@ impl Standbys {
         )
     }
 
-    /// Whether this node need not stay for the sake of `leavers`. An honest one has gone after
+    /// Whether this node need not stay for the sake of `leavers`. An honest one has mostly gone after
     /// [`PATIENCE`], and a liar may give notice for ever.
     pub fn has_room(&self, shared: &Shared, leavers: &Leavers) -> bool {
         leavers.leave_room(shared) || shared.now - self.since >= 2 * PATIENCE

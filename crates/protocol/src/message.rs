@@ -70,7 +70,7 @@ pub enum Notice {
     Leaving,
     /// The answer.
     StandingBy {
-        /// The sender has copied the cells that it would enter.
+        /// The sender has copied the cells that it would enter, or has long been unable to.
         is_ready: bool,
     },
     /// The sender runs on the receiver's machine.

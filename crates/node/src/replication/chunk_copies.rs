@@ -13,6 +13,7 @@ use thistle_protocol::replication::{Chunk, Key};
 use thistle_protocol::{Time, position_of};
 
 use super::chunk_copy::{ChunkCopy, Outcome};
+use super::run::{Stride, stripes};
 use super::schedule::Schedule;
 use super::touches;
 use crate::Result;
@@ -27,6 +28,8 @@ const MAX_FAILURES: u32 = 4;
 /// About 3 MB. One source is asked for a third of that, which its stream holds.
 const MAX_UNDER_WAY: usize = 96;
 const MAX_FROM_ONE: usize = 28;
+/// A long inbox is copied in stripes of about so many chunks. The last of each reaches into the next stripe.
+const STRIPE_CHUNKS: u128 = 16;
 /// How long a part that has been tried is not tried again.
 const MEMORY: Duration = Duration::from_secs(120);
 
@@ -58,11 +61,28 @@ impl Need {
 
 #[derive(Default)]
 struct Part {
-    /// Where the next chunk starts.
+    /// The highest key from which a chunk has been tried, or is about to be.
     after: Option<Key>,
-    is_running: bool,
+    /// How many stripes it has in the queue or under way.
+    stripes: usize,
     is_exhausted: bool,
     need: Need,
+}
+
+impl Part {
+    fn is_running(&self) -> bool {
+        self.stripes > 0
+    }
+}
+
+/// A range whose chunks are taken one after another. It is all of a part, unless that has a long inbox.
+struct Stripe {
+    cell: Cell,
+    /// Where the next chunk starts.
+    after: Option<Key>,
+    until: Option<Key>,
+    /// Its next chunk may have come with the stripe before it.
+    may_overlap: bool,
     failures: u32,
     /// The members that agreed last time, which are the best sources.
     agreeing: Vec<PublicKey>,
@@ -71,10 +91,10 @@ struct Part {
 #[derive(Default)]
 pub(super) struct ChunkCopies {
     parts: BTreeMap<Cell, Part>,
-    /// Running parts that wait for a source, in order of need.
-    queue: VecDeque<Cell>,
+    /// Those that wait for a source, in order of need.
+    queue: VecDeque<Stripe>,
     /// Oldest first.
-    under_way: Vec<(Cell, ChunkCopy)>,
+    under_way: Vec<(Stripe, ChunkCopy)>,
     /// The sources of the first in the queue have all that they can be asked for.
     are_sources_full: bool,
     /// The last few sources that failed. A liar would, so they are asked only for digests.
@@ -93,16 +113,19 @@ impl ChunkCopies {
     pub fn start(&mut self, cell: Cell, after: Option<Key>) -> bool {
         let is_new = !self.parts.contains_key(&cell);
         let part = self.parts.entry(cell).or_default();
-        if !part.is_running && !part.is_exhausted && (is_new || after > part.after) {
-            (part.after, part.is_running, part.failures) = (after, true, 0);
+        if !part.is_running() && !part.is_exhausted && (is_new || after > part.after) {
+            (part.after, part.stripes) = (after, 1);
             part.need = Need::of(cell, &self.holdings);
             if part.need == Need::Pressing {
                 self.schedule.plan(cell, after);
             }
             let need = part.need;
-            self.queue.insert(self.queue.partition_point(|other| self.need(other) <= need), cell);
+            let place = self.queue.partition_point(|other| self.need(&other.cell) <= need);
+            let (until, agreeing) = (None, Vec::new());
+            let stripe = Stripe { cell, after, until, may_overlap: false, failures: 0, agreeing };
+            self.queue.insert(place, stripe);
         }
-        self.parts[&cell].is_running
+        self.parts[&cell].is_running()
     }
 
     /// The awaited cells that are being copied, with those of their parts that are done.
@@ -114,7 +137,7 @@ impl ChunkCopies {
 
     fn is_pressed(&self) -> bool {
         !self.is_idle()
-            && self.parts.values().any(|part| part.is_running && part.need == Need::Pressing)
+            && self.parts.values().any(|part| part.is_running() && part.need == Need::Pressing)
     }
 
     fn is_idle(&self) -> bool {
@@ -124,8 +147,8 @@ impl ChunkCopies {
     /// Each link asks this about each of its waiting scans, and most of those are a part exactly.
     pub fn is_running_in(&self, cell: Cell) -> bool {
         let mut running = self.queue.iter().chain(self.under_way.iter().map(|(own, _)| own));
-        self.parts.get(&cell).is_some_and(|part| part.is_running)
-            || running.any(|own| own.intersection(cell).is_some())
+        self.parts.get(&cell).is_some_and(Part::is_running)
+            || running.any(|own| own.cell.intersection(cell).is_some())
     }
 
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
@@ -140,7 +163,7 @@ impl ChunkCopies {
         if *holdings != self.holdings {
             self.holdings = holdings.clone();
         }
-        for (cell, part) in self.parts.iter_mut().filter(|(_, part)| part.is_running) {
+        for (cell, part) in self.parts.iter_mut().filter(|(_, part)| part.is_running()) {
             let before = std::mem::replace(&mut part.need, Need::of(*cell, holdings));
             if part.need == Need::Pressing && before != Need::Pressing {
                 self.schedule.plan(*cell, part.after);
@@ -150,9 +173,9 @@ impl ChunkCopies {
         let count = self.parts.len();
         self.parts.retain(|cell, _| cell.without(holdings.cells()).is_empty());
         self.has_ended |= self.parts.len() < count;
-        self.queue.retain(|cell| self.parts.contains_key(cell));
-        self.queue.make_contiguous().sort_by_key(|cell| self.parts[cell].need);
-        self.under_way.retain(|(cell, _)| self.parts.contains_key(cell));
+        self.queue.retain(|stripe| self.parts.contains_key(&stripe.cell));
+        self.queue.make_contiguous().sort_by_key(|stripe| self.parts[&stripe.cell].need);
+        self.under_way.retain(|(stripe, _)| self.parts.contains_key(&stripe.cell));
     }
 
     pub fn hear(
@@ -171,19 +194,21 @@ impl ChunkCopies {
 
     /// Stores the oldest agreed chunk, and returns whether there was one.
     pub fn store_next(&mut self, shared: &mut Shared, last_copied: &mut Time) -> Result<bool> {
-        let agreed = |(index, (_, copy)): (usize, &(Cell, ChunkCopy))| match copy.outcome(shared) {
+        let agreed = |(index, (_, copy)): (usize, &(Stripe, ChunkCopy))| match copy.outcome(shared)
+        {
             Outcome::Agreed(chunk) => Some((index, chunk)),
             _ => None,
         };
         let Some((index, chunk)) = self.under_way.iter().enumerate().find_map(agreed) else {
             return Ok(false);
         };
-        let (cell, mut copy) = self.under_way.remove(index);
+        let (stripe, mut copy) = self.under_way.remove(index);
         let bytes = copy.bytes();
         let Some((new, total)) = copy.store(shared)? else {
-            self.fail(shared, cell, &copy);
+            self.fail(shared, stripe, &copy);
             return Ok(true);
         };
+        let Stripe { cell, until, .. } = stripe;
         if self.need(&cell) == Need::Pressing {
             self.schedule.note_stored(&chunk, bytes);
             if new > 0 {
@@ -191,50 +216,67 @@ impl ChunkCopies {
             }
         }
         let part = self.parts.entry(cell).or_default();
-        (part.after, part.is_exhausted) = (chunk.through, chunk.through.is_none());
-        (part.agreeing, part.failures) = (copy.holders(chunk).collect(), 0);
-        self.go_on(cell, chunk.through.is_some() && new * LEAST_NEW_SHARE >= total);
+        part.after = part.after.max(chunk.through);
+        part.is_exhausted |= chunk.through.is_none();
+        let is_left = chunk.through.is_some() && until.is_none_or(|end| chunk.through < Some(end));
+        if !is_left || new * LEAST_NEW_SHARE < total && !stripe.may_overlap {
+            self.end(cell);
+            return Ok(true);
+        }
+        let stride = Stride::of(chunk.after, chunk.through);
+        let cuts = stride.map(|stride| stride.cuts(until, STRIPE_CHUNKS)).unwrap_or_default();
+        part.after = part.after.max(cuts.last().copied());
+        part.stripes += cuts.len();
+        for (after, until) in stripes(chunk.through, &cuts, until).rev() {
+            let (may_overlap, agreeing) = (after != chunk.through, copy.holders(chunk).collect());
+            self.go_on(Stripe { cell, after, until, may_overlap, failures: 0, agreeing });
+        }
         Ok(true)
     }
 
-    fn fail(&mut self, shared: &Shared, cell: Cell, copy: &ChunkCopy) {
+    fn fail(&mut self, shared: &Shared, stripe: Stripe, copy: &ChunkCopy) {
         self.are_sources_full = false;
         self.passed.retain(|source| *source != copy.source);
         self.passed.insert(0, copy.source);
         self.passed.truncate(shared.network.quorum().faults());
-        let part = self.parts.entry(cell).or_default();
-        (part.agreeing, part.failures) = (copy.most_alike(), part.failures + 1);
-        let is_hopeful = part.failures < MAX_FAILURES;
-        self.go_on(cell, is_hopeful);
+        match stripe.failures + 1 {
+            MAX_FAILURES => self.end(stripe.cell),
+            failures => self.go_on(Stripe { failures, agreeing: copy.most_alike(), ..stripe }),
+        }
     }
 
-    fn go_on(&mut self, cell: Cell, is_running: bool) {
-        self.parts.entry(cell).or_default().is_running = is_running;
-        if is_running {
-            // Few parts at a time keep the new items close together, which spares the store merges.
-            let need = self.need(&cell);
-            self.queue.insert(self.queue.partition_point(|other| self.need(other) < need), cell);
+    /// Few parts at a time keep the new items close together, which spares the store merges.
+    fn go_on(&mut self, stripe: Stripe) {
+        let need = self.need(&stripe.cell);
+        self.queue.insert(self.queue.partition_point(|it| self.need(&it.cell) < need), stripe);
+    }
+
+    /// Ends one of the stripes of `cell`.
+    fn end(&mut self, cell: Cell) {
+        if let Some(part) = self.parts.get_mut(&cell) {
+            part.stripes -= 1;
+            self.has_ended |= !part.is_running();
         }
-        self.has_ended |= !is_running;
     }
 
     /// Asks again where answers are missing, and starts on more chunks.
     pub fn advance(&mut self, shared: &mut Shared) {
-        let has_failed = |(_, copy): &mut (Cell, ChunkCopy)| match copy.outcome(shared) {
+        let has_failed = |(_, copy): &mut (Stripe, ChunkCopy)| match copy.outcome(shared) {
             Outcome::Waiting(_) | Outcome::Agreed(_) => false,
             Outcome::Late => !copy.ask(shared),
             Outcome::Disputed => true,
         };
-        for (cell, copy) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
-            self.fail(shared, cell, &copy);
+        for (stripe, copy) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
+            self.fail(shared, stripe, &copy);
         }
         self.schedule.pacer.begin_turn(shared.now);
         while self.next_start().is_some_and(|at| at <= shared.now)
-            && let Some(cell) = self.queue.pop_front()
+            && let Some(stripe) = self.queue.pop_front()
         {
-            match self.next_copy(shared, cell) {
-                Some(copy) => self.under_way.push((cell, copy)),
-                None => self.go_on(cell, self.are_sources_full),
+            match self.next_copy(shared, &stripe) {
+                Some(copy) => self.under_way.push((stripe, copy)),
+                None if self.are_sources_full => self.go_on(stripe),
+                None => self.end(stripe.cell),
             }
         }
     }
@@ -247,13 +289,14 @@ impl ChunkCopies {
     fn next_start(&self) -> Option<Time> {
         let has_room = self.under_way.len() < MAX_UNDER_WAY && !self.are_sources_full;
         let first = self.queue.front().filter(|_| has_room)?;
-        let is_pressing = self.need(first) == Need::Pressing;
+        let is_pressing = self.need(&first.cell) == Need::Pressing;
         Some(if is_pressing { self.schedule.pacer.free_at() } else { self.refill_at })
     }
 
-    fn next_copy(&mut self, shared: &mut Shared, cell: Cell) -> Option<ChunkCopy> {
+    fn next_copy(&mut self, shared: &mut Shared, stripe: &Stripe) -> Option<ChunkCopy> {
+        let Stripe { cell, after, failures, .. } = *stripe;
         let part = self.parts.get(&cell)?;
-        let position = part.after.and_then(|key| cell.next_from(position_of(&key.address)));
+        let position = after.and_then(|key| cell.next_from(position_of(&key.address)));
         let size = shared.network.quorum().size();
         let group = shared.roster().nearest(position.unwrap_or(cell.first()), size);
         let is_silent = |key: &PublicKey| shared.membership.is_silent(shared.now, key);
@@ -267,8 +310,11 @@ impl ChunkCopies {
         let rank = |member: &PublicKey| {
             let load = self.under_way.iter().filter(|(_, copy)| copy.awaits_items(member)).count();
             let is_full = load >= shared.pipelines.pages(member).min(MAX_FROM_ONE);
-            let doubts =
-                (is_silent(member), self.passed.contains(member), !part.agreeing.contains(member));
+            let doubts = (
+                is_silent(member),
+                self.passed.contains(member),
+                !stripe.agreeing.contains(member),
+            );
             (doubts, is_full, load)
         };
         let source = members.iter().copied().min_by_key(rank)?;
@@ -287,11 +333,11 @@ impl ChunkCopies {
             self.schedule
                 .note_asked(shared.now, self.holdings.close.iter().map(|cell| cell.share()).sum());
         }
-        Some(ChunkCopy::start(shared, (cell, part.after), &members, source, part.failures))
+        Some(ChunkCopy::start(shared, (cell, after), &members, source, failures))
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        let due = |(_, copy): &(Cell, ChunkCopy)| match copy.outcome(shared) {
+        let due = |(_, copy): &(Stripe, ChunkCopy)| match copy.outcome(shared) {
             Outcome::Waiting(due) => due,
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,

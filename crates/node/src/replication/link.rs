@@ -22,6 +22,8 @@ const PARTS_AT_ONCE: usize = 16;
 const IDLE_PARTS_AT_ONCE: usize = 2;
 /// With more scans waiting than this, logged chunks are given up on, and all is compared afresh.
 const MAX_WAITING: usize = 4096;
+/// With so many, no scan is divided further. A liar could make every page look like a long inbox's.
+const MAX_WAITING_TO_DIVIDE: usize = MAX_WAITING / 4;
 /// The pause before each page of a review.
 const REVIEW_PAUSE: Duration = Duration::from_millis(25);
 
@@ -234,7 +236,7 @@ impl Link {
             let scanned =
                 self.unfinished().filter(|scan| !scan.is_of_chunk()).map(|scan| scan.cell);
             let missing = cell.without(self.coverage.cells.iter().copied().chain(scanned));
-            let scan = |cell| Task::Scan(Scan { cell, after: None, extent: Extent::Whole });
+            let scan = |cell| Task::Scan(Scan::of_cell(cell));
             self.page_copies.extend(missing.into_iter().map(scan).map(PageCopy::new));
         }
         self.start_waiting(common);
@@ -377,7 +379,9 @@ impl Link {
                 }
                 Some(Progress::Finished) => {
                     let page_copy = self.page_copies.remove(index);
-                    if let Some(scan) = page_copy.scan().filter(|scan| !scan.is_of_chunk()) {
+                    if let Some(scan) = page_copy.scan().filter(|scan| !scan.is_of_chunk())
+                        && !self.unfinished().any(|it| it.cell == scan.cell && !it.is_of_chunk())
+                    {
                         self.coverage.cells.push(scan.cell);
                         self.trim_cells(&common.held);
                         // A scan can take minutes, so a restart must not have to repeat it.
@@ -400,7 +404,15 @@ impl Link {
                     has_room = true;
                     continue;
                 }
-                Some(Progress::Restart(_)) | None => {}
+                Some(Progress::Divided(scan, cuts))
+                    if self.waiting.len() < MAX_WAITING_TO_DIVIDE =>
+                {
+                    self.page_copies.remove(index).abandon(common);
+                    self.waiting.extend(scan.stripes(&cuts));
+                    has_room = true;
+                    continue;
+                }
+                Some(Progress::Restart(_) | Progress::Divided(..)) | None => {}
             }
             index += 1;
         }

@@ -19,6 +19,7 @@ mod lone;
 mod page;
 mod page_copy;
 mod retries;
+mod run;
 mod sayings;
 mod scan;
 mod schedule;

@@ -62,6 +62,8 @@ pub(super) enum Progress {
     Finished,
     /// The page copy is done, but this is still to be compared: in parts, and after any copy of chunks there.
     Deferred(Scan),
+    /// The same, but in stripes between these keys.
+    Divided(Scan, Vec<Key>),
 }
 
 /// What holds once a page is copied.
@@ -592,7 +594,11 @@ impl PageCopy {
             (Step::Copying(_, Goal::Scan { through }), Task::Scan(scan)) => {
                 let Some(rest) = scan.beyond(through) else { return Some(Progress::Finished) };
                 self.task = Task::Scan(rest);
-                scan.is_long(through).then_some(Progress::Deferred(rest))
+                let cuts = scan.cuts(through);
+                match cuts.is_empty() {
+                    true => scan.is_long(through).then_some(Progress::Deferred(rest)),
+                    false => Some(Progress::Divided(rest, cuts)),
+                }
             }
             _ => Some(Progress::Finished),
         }

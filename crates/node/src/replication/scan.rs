@@ -7,6 +7,7 @@ use thistle_protocol::replication::{Chunk, Entry, Key, Query};
 
 use super::chunk_copies::ChunkCopies;
 use super::costs::LISTING_COST;
+use super::run::{Stride, stripes};
 use super::schedule::share;
 use crate::Result;
 use crate::shared::Shared;
@@ -15,21 +16,25 @@ use crate::shared::Shared;
 const PART_BITS: usize = 5;
 /// The parts take this many round trips anyway, and a question each.
 const MOST_PAGES_IN_TURN: f64 = PART_BITS as f64;
+/// A long inbox is compared in stripes of about so many pages.
+const STRIPE_PAGES: u128 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Extent {
     /// A cell that may turn out long.
     Whole,
+    /// One of the parts of a cell, or a stripe of that. The part is covered once all its stripes are.
     Part,
-    /// Only through this key: a chunk in the neighbour's log, which this node may lack.
-    Chunk(Option<Key>),
+    /// A chunk in the neighbour's log, which this node may lack.
+    Chunk,
 }
 
-/// What is left to compare: the items of `cell` above `after`.
+/// What is left to compare: the items of `cell` above `after`, and up to `until`.
 #[derive(Clone, Copy)]
 pub(super) struct Scan {
     pub cell: Cell,
     pub after: Option<Key>,
+    until: Option<Key>,
     pub extent: Extent,
 }
 
@@ -38,35 +43,31 @@ pub(super) fn digest(entries: &[Entry]) -> Hash {
 }
 
 impl Scan {
+    pub fn of_cell(cell: Cell) -> Self {
+        Self { cell, after: None, until: None, extent: Extent::Whole }
+    }
+
     pub fn of_chunk(chunk: &Chunk) -> Self {
-        Self { cell: chunk.cell, after: chunk.after, extent: Extent::Chunk(chunk.through) }
+        Self { cell: chunk.cell, after: chunk.after, until: chunk.through, extent: Extent::Chunk }
     }
 
     /// Of all of `cell`, for the sake of entries in the log that there was no room for.
     pub fn of_overflow(cell: Cell) -> impl Iterator<Item = Self> {
-        let parts = Self { cell, after: None, extent: Extent::Whole }.parts();
-        parts.into_iter().map(|part| Self { extent: Extent::Chunk(None), ..part })
+        Self::of_cell(cell).parts().into_iter().map(|part| Self { extent: Extent::Chunk, ..part })
     }
 
     /// Whether it is such a one, and has not begun.
     pub fn is_of_overflow(&self) -> bool {
-        self.after.is_none() && self.extent == Extent::Chunk(None)
+        self.is_of_chunk() && self.after.is_none() && self.until.is_none()
     }
 
     pub fn is_of_chunk(&self) -> bool {
-        matches!(self.extent, Extent::Chunk(_))
-    }
-
-    fn end(&self) -> Option<Key> {
-        match self.extent {
-            Extent::Chunk(through) => through,
-            Extent::Whole | Extent::Part => None,
-        }
+        self.extent == Extent::Chunk
     }
 
     /// What is left once all is compared through `through`.
     pub fn beyond(self, through: Option<Key>) -> Option<Self> {
-        let is_left = through.is_some() && self.end().is_none_or(|end| through < Some(end));
+        let is_left = through.is_some() && self.until.is_none_or(|end| through < Some(end));
         is_left.then_some(Self { after: through, ..self })
     }
 
@@ -77,11 +78,25 @@ impl Scan {
         self.extent == Extent::Whole && left > page * MOST_PAGES_IN_TURN
     }
 
+    /// Where to cut the rest, if its page `through` there has shown a long inbox.
+    pub fn cuts(&self, through: Option<Key>) -> Vec<Key> {
+        let stride = Stride::of(self.after, through).filter(|_| self.extent != Extent::Whole);
+        stride.map(|stride| stride.cuts(self.until, STRIPE_PAGES)).unwrap_or_default()
+    }
+
+    pub fn stripes(self, cuts: &[Key]) -> impl Iterator<Item = Self> {
+        let ranges = stripes(self.after, cuts, self.until);
+        ranges.map(move |(after, until)| Self { after, until, ..self })
+    }
+
     /// Grows to take in the chunk that follows, and returns whether `next` is that.
     pub fn join(&mut self, next: Self) -> bool {
-        let follows = self.cell == next.cell && next.after.is_some() && self.end() == next.after;
+        let follows = self.is_of_chunk()
+            && self.cell == next.cell
+            && next.after.is_some()
+            && self.until == next.after;
         if follows {
-            self.extent = next.extent;
+            self.until = next.until;
         }
         follows
     }
@@ -118,7 +133,7 @@ impl Scan {
     /// The question about its next range, and how many entries this node has there.
     pub fn query(self, shared: &mut Shared) -> Result<(Query, usize)> {
         let Self { cell, after, .. } = self;
-        let (own, until) = shared.records.list(cell, after, self.end(), MAX_PAGE_ENTRIES)?;
+        let (own, until) = shared.records.list(cell, after, self.until, MAX_PAGE_ENTRIES)?;
         shared.pacer.charge(shared.now, own.len() * LISTING_COST + 1);
         Ok((Query::Range { cell, after, until, digest: digest(&own) }, own.len()))
     }
