@@ -37,6 +37,9 @@ pub(crate) struct Draft {
     items: VecDeque<Item>,
     cuts: VecDeque<Cut>,
     uncut_bytes: usize,
+    cut_bytes: usize,
+    /// The end of the last item that a caller waits for.
+    awaited: u64,
     /// The end of the last head. No later one may be shorter.
     shown: u64,
     /// Heads are appended to.
@@ -61,6 +64,8 @@ impl Draft {
             items: items.into(),
             cuts: VecDeque::new(),
             uncut_bytes,
+            cut_bytes: 0,
+            awaited: 0,
             shown,
             appends: false,
         }
@@ -78,9 +83,16 @@ impl Draft {
         self.uncut_bytes < MAX_UNCUT_BYTES
     }
 
-    pub fn push(&mut self, item: Item) {
+    pub fn unstored_bytes(&self) -> usize {
+        self.uncut_bytes + self.cut_bytes
+    }
+
+    pub fn push(&mut self, item: Item, is_awaited: bool) {
         self.uncut_bytes += item.encoded_bytes();
         self.items.push_back(item);
+        if is_awaited {
+            self.awaited = self.end();
+        }
     }
 
     /// Whether there is enough for a page. One with links waits for their names, and on a narrow link
@@ -88,9 +100,8 @@ impl Draft {
     pub fn can_cut(&self, window_bytes: usize) -> bool {
         let next = self.pages + self.cuts.len() as u64 + 1;
         let waits_for_names = next / FAN_OUT > (self.pages + 1) / FAN_OUT;
-        let under_way = || self.cuts.iter().map(|cut| cut.bytes).sum::<usize>();
         self.uncut_bytes >= LEAST_PAGE_BYTES + self.extra_bytes()
-            && (!waits_for_names || under_way() + MAX_PAGE_BYTES <= window_bytes)
+            && (!waits_for_names || self.cut_bytes + MAX_PAGE_BYTES <= window_bytes)
     }
 
     pub fn has_full_page(&self) -> bool {
@@ -106,7 +117,7 @@ impl Draft {
         let uncut = self.items.range((start.entries - self.start.entries) as usize..);
         let items = Vec::from_iter(within(uncut, MAX_PAGE_BYTES).cloned());
         let (bytes, end) = (items.iter().map(Item::encoded_bytes).sum(), start.after(&items));
-        self.uncut_bytes -= bytes;
+        (self.uncut_bytes, self.cut_bytes) = (self.uncut_bytes - bytes, self.cut_bytes + bytes);
         let number = self.pages + self.cuts.len() as u64 + 1;
         let levels = number.trailing_zeros() / FAN_OUT.trailing_zeros();
         let kept = self.planned.len().saturating_sub(levels as usize * (FAN_OUT as usize - 1));
@@ -124,19 +135,21 @@ impl Draft {
 
     /// A quorum has the oldest page that was cut.
     pub fn stored(&mut self, link: Link) {
-        let Cut { links, end, .. } =
+        let Cut { links, end, bytes } =
             self.cuts.pop_front().expect("only a page that was cut is stored");
         self.links.truncate(self.links.len() - links);
         self.links.push(link);
+        self.cut_bytes -= bytes;
         self.items.drain(..(end.entries - self.start.entries) as usize);
         (self.pages, self.start) = (self.pages + 1, end);
     }
 
-    /// Where the next head would end. Items that do not all fit wait for their page.
+    /// Where the next head would end. Items that do not all fit wait for their page, unless all that are awaited do.
     pub fn reach(&self) -> u64 {
         let most = if self.appends { MAX_APPENDED_TAIL_BYTES } else { MAX_TAIL_BYTES };
-        let all_fit = within(self.items.iter(), most).count() == self.items.len();
-        if all_fit { self.end() } else { self.shown.max(self.start.entries) }
+        let fitting = self.start.entries + within(self.items.iter(), most).count() as u64;
+        let wanted = [self.end(), self.awaited].into_iter().find(|end| *end <= fitting);
+        wanted.unwrap_or(0).max(self.shown).max(self.start.entries)
     }
 
     pub fn has_more_to_show(&self) -> bool {

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::sync::Semaphore;
+use thistle_protocol::Time;
 
 use crate::format::{Head, Item, MAX_PAGE_BYTES, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
-use crate::outbox::Pending;
+use crate::pending::Pending;
 use crate::run::Run;
 use crate::term::Term;
 use crate::turns::Bid;
@@ -19,6 +20,11 @@ use crate::{Error, Halted, Reading};
 
 /// How often a copy that waits looks at its clock.
 const CLOCK_GAP: Duration = Duration::from_millis(25);
+/// And how often at the log.
+const POLL_GAP: Duration = Duration::from_millis(100);
+/// A copy that has only upkeep leaves the turn to another, until its oldest entry has been that for this long.
+pub(crate) const DEFERRAL: Duration = Duration::from_secs(2);
+const DEFERRING_POLL_GAP: Duration = Duration::from_millis(400);
 /// A copy that has been fetching pages for this long would only waste a turn.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// The client has paced its resends already, so this only keeps a quick failure from spinning.
@@ -55,11 +61,13 @@ impl Run<'_> {
     }
 
     async fn await_turn(&self) -> Bid {
+        let mut oldest = (None, Time(0));
         loop {
             let (client, shared) = (self.client(), self.shared);
-            let has_work = shared.leads.any()
-                || shared.confirms.any()
-                || shared.outbox.borrow_mut().wants_turn();
+            let has_callers = shared.leads.any() || shared.confirms.any();
+            let has_entries = shared.outbox.borrow_mut().wants_turn();
+            let defers = has_entries && self.defers(&mut oldest);
+            let has_work = has_callers || has_entries && !defers;
             let is_wanted = has_work || shared.early_leads.any();
             let is_behind =
                 self.behind_since.get().is_some_and(|it| client.now() - it > FAR_BEHIND);
@@ -75,18 +83,31 @@ impl Run<'_> {
                     client.random_u64(),
                 );
             }
-            let is_waiting = is_wanted && bid.is_none();
-            if self.is_waiting.replace(is_waiting) != is_waiting {
+            let gap = if is_wanted { Some(POLL_GAP) } else { defers.then_some(DEFERRING_POLL_GAP) };
+            let gap = gap.filter(|_| bid.is_none());
+            if self.poll_gap.replace(gap) != gap {
                 shared.changed.notify_all();
             }
             match bid {
                 Some(bid) => return bid,
-                None if is_waiting => {
+                None if gap.is_some() => {
                     _ = client.timeout(CLOCK_GAP, shared.changed.notified()).await
                 }
                 None => shared.changed.notified().await,
             }
         }
+    }
+
+    /// Copies of a shop log the same income, so one is enough. `oldest` keeps that entry's serial, and since when it has been so.
+    fn defers(&self, oldest: &mut (Option<u64>, Time)) -> bool {
+        let (now, mut outbox) = (self.client().now(), self.shared.outbox.borrow_mut());
+        if outbox.oldest_serial() != oldest.0 {
+            *oldest = (outbox.oldest_serial(), now);
+        }
+        now < oldest.1 + DEFERRAL
+            && self.turns.borrow().is_held_by_another()
+            && !outbox.is_awaited()
+            && self.owner.may_defer()
     }
 
     /// A quorum's promises show all that was decided before, so they also serve the `readers` who asked before the bid.

@@ -23,6 +23,7 @@ mod leading;
 mod log;
 mod moving;
 mod outbox;
+mod pending;
 mod reading;
 mod run;
 mod salvage;
@@ -41,7 +42,7 @@ pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};
 pub use moving::{NextKey, Opening};
-pub use outbox::{Appending, Outcome, Verdict};
+pub use pending::{Appending, Kind, Outcome, Rank, Verdict};
 
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 16 << 20;
@@ -61,6 +62,11 @@ pub trait Owner {
 
     /// Whether no copy is of release 0.6.0 or earlier. Heads are then appended to, which would stop such a copy.
     fn may_append(&self) -> bool {
+        false
+    }
+
+    /// Whether entries that are not [`Rank::Awaited`] may wait while another copy leads. Not so if this one is to exit after them.
+    fn may_defer(&self) -> bool {
         false
     }
 

@@ -7,13 +7,16 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Stalls};
+use thistle_protocol::Time;
 
 use crate::backup::Backup;
 use crate::keys::QUORUM;
-use crate::outbox::{Kind, Outbox};
+use crate::leading::DEFERRAL;
+use crate::outbox::Outbox;
 use crate::run::Run;
 use crate::{
-    Advance, Appending, Cursor, Error, Haste, Keys, MAX_ENTRY_BYTES, NextKey, Owner, SentAdvance,
+    Advance, Appending, Cursor, Error, Haste, Keys, Kind, MAX_ENTRY_BYTES, NextKey, Owner, Rank,
+    SentAdvance,
 };
 
 /// The result of [`Log::read`].
@@ -77,6 +80,8 @@ pub(crate) struct Shared {
     pub is_leading: Cell<bool>,
     /// The most decided entries that a head has told of.
     pub heard_entries: Cell<u64>,
+    /// When it last folded an entry without the turn.
+    pub followed_at: Cell<Option<Time>>,
     /// Wakes the loops of the run.
     pub changed: Notify,
     /// Notified when this copy's turn has had a head decided, and when it ends.
@@ -160,6 +165,7 @@ impl<E: Into<Vec<u8>>> Log<E> {
             has_turn,
             is_leading,
             heard_entries: Cell::new(0),
+            followed_at: Cell::new(None),
             changed,
             led: Notify::new(),
             end,
@@ -226,29 +232,45 @@ impl<E: Into<Vec<u8>>> Log<E> {
     /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
     /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
     pub fn append(&self, entry: E) -> Result<Appending, Error> {
-        self.push(entry, Kind::Plain)
+        self.append_as(entry, Kind::Plain, Rank::Awaited)
     }
 
     /// The same for an entry whose effects show elsewhere whether it was decided. As a rule no further head
     /// is sent to show that, so it is open to a reader that cannot hear a whole quorum's votes.
     pub fn append_traceable(&self, entry: E) -> Result<Appending, Error> {
-        self.push(entry, Kind::Traceable)
+        self.append_as(entry, Kind::Traceable, Rank::Awaited)
     }
 
     /// The same for a *fact*: an entry that other copies can use while it is open.
     /// No further head is sent to show it decided.
     pub fn append_fact(&self, entry: E) -> Result<Appending, Error> {
-        self.push(entry, Kind::Fact)
+        self.append_as(entry, Kind::Fact, Rank::Awaited)
     }
 
-    fn push(&self, entry: E, kind: Kind) -> Result<Appending, Error> {
+    /// Any of those, at any rank.
+    pub fn append_as(&self, entry: E, kind: Kind, rank: Rank) -> Result<Appending, Error> {
         let entry: Vec<u8> = entry.into();
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Error::Oversized);
         }
         self.0.changed.notify_all();
-        Ok(self.0.outbox.borrow_mut().push(entry, kind, &self.0.changed))
+        Ok(self.0.outbox.borrow_mut().push(entry, kind, rank, &self.0.changed))
+    }
+
+    /// No entry that is appended from now on passes this one of the [backlog](Rank::Backlog), which may itself pass earlier ones.
+    pub fn bring_forward(&self, entry: &Appending) {
+        self.0.outbox.borrow_mut().bring_forward(&entry.0);
+    }
+
+    /// The same for the whole backlog, in its order.
+    pub fn bring_all_forward(&self) {
+        self.0.outbox.borrow_mut().bring_all_forward();
+    }
+
+    /// Whether this copy has lately folded what another has written, and has not led since.
+    pub fn follows_another(&self, now: Time) -> bool {
+        !self.has_turn() && self.0.followed_at.get().is_some_and(|it| now < it + DEFERRAL)
     }
 
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy

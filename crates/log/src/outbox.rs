@@ -1,6 +1,8 @@
-//! This copy's entries, from their `append` until their outcome is known.
+//! This copy's entries, in the order in which a turn takes them.
+//!
+//! They wait in two lines. The *backlog* never passes an earlier entry of the *main* line, which may pass it.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -8,139 +10,50 @@ use thistle_client::sync::Notify;
 
 use crate::Error;
 use crate::catch_up::Open;
-use crate::format::{Entry, Item, MAX_INLINE_BYTES, MAX_PAGE_BYTES};
+use crate::format::{Entry, Item};
+use crate::pending::{Appending, Kind, Outcome, Pending, Rank};
 
-/// How an [`Appending`] ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// The entry is in the log, and has been folded.
-    Decided,
-    /// It was withdrawn, and will never be in the log.
-    Withdrawn,
+/// Once so many more entries have passed the backlog than have left it, the two lines take turns.
+const MAX_PASSES: u32 = 512;
+
+#[derive(Default)]
+struct Line {
+    /// Those that have ended leave when they reach the front.
+    queue: VecDeque<Rc<Pending>>,
+    /// How many of them the present turn has dealt with.
+    taken: usize,
 }
 
-/// What an entry's [check](Appending::only_if) says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Propose it.
-    Go,
-    /// Ask again once another of this copy's earlier entries has ended. Later ones wait too.
-    Wait,
-    /// [Withdraw](Appending::withdraw) it.
-    Withdraw,
-}
+impl Line {
+    fn first(&mut self) -> Option<&Rc<Pending>> {
+        while self.queue.pop_front_if(|pending| pending.has_ended()).is_some() {
+            self.taken = self.taken.saturating_sub(1);
+        }
+        self.queue.front()
+    }
 
-/// What a reader can do with an entry while it is open, and so what its writer owes it.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Kind {
-    /// Nothing.
-    Plain,
-    /// Find out elsewhere whether it was decided.
-    Traceable,
-    /// Use it.
-    Fact,
-}
-
-/// An entry on its way into the log. Dropping this changes nothing.
-#[derive(Clone)]
-pub struct Appending(Rc<Pending>);
-
-impl Appending {
-    /// Resolves after [`Owner::fold`](crate::Owner::fold) has had the entry, or once it is certain
-    /// that it never will.
-    pub async fn outcome(&self) -> Result<Outcome, Error> {
+    fn next(&mut self, turn: u64, doubtful: &mut Vec<Rc<Pending>>) -> Option<Rc<Pending>> {
         loop {
-            match self.0.outcome.get() {
-                Some(outcome) => return outcome.clone(),
-                None => self.0.ended.notified().await,
+            let pending = self.queue.get(self.taken)?;
+            if pending.has_ended() || pending.placed_in.get() == Some(turn) {
+                self.taken += 1;
+            } else if pending.is_withdrawn.get() {
+                doubtful.push(Rc::clone(pending));
+                self.taken += 1;
+            } else {
+                return Some(Rc::clone(pending));
             }
         }
-    }
-
-    /// Whether it has its [outcome](Self::outcome).
-    pub fn has_ended(&self) -> bool {
-        self.0.has_ended()
-    }
-
-    /// Has `check` asked whenever the entry is about to be proposed, in any turn. Give it before any `await`.
-    ///
-    /// By then the owner has had all that stands before the entry, but for facts and this copy's own entries. So the
-    /// check binds like a rule of the fold.
-    pub fn only_if(&self, check: impl Fn() -> Verdict + 'static) {
-        self.0.check.replace(Some(Rc::new(check)));
-    }
-
-    /// The entry is sent no more, unless a member turns out to have it. Then it is decided all the same.
-    pub fn withdraw(&self) {
-        let pending = &self.0;
-        if pending.is_withdrawn.get() || pending.has_ended() {
-            return;
-        } else if pending.was_proposed.get() {
-            pending.recall.set(true);
-        }
-        self.leave_out();
-        pending.log_changed.notify_all();
-    }
-
-    /// Withdraws one that the present turn has not taken.
-    pub(crate) fn leave_out(&self) {
-        self.0.is_withdrawn.set(true);
-        if !self.0.was_proposed.get() {
-            self.0.end(Ok(Outcome::Withdrawn));
-        }
-    }
-
-    /// `None` if it has no check. The outbox must not be borrowed.
-    pub(crate) fn verdict(&self) -> Option<Verdict> {
-        let check = self.0.check.borrow().clone();
-        check.map(|check| check())
-    }
-}
-
-pub(crate) struct Pending {
-    /// The whole of a large entry.
-    pub large: RefCell<Vec<u8>>,
-    /// A large entry has none until its pieces are stored.
-    pub item: RefCell<Option<Item>>,
-    kind: Kind,
-    check: RefCell<Option<Rc<dyn Fn() -> Verdict>>>,
-    was_proposed: Cell<bool>,
-    is_withdrawn: Cell<bool>,
-    /// It is in the log that the present turn extends.
-    is_placed: Cell<bool>,
-    outcome: OnceCell<Result<Outcome, Error>>,
-    pub ended: Notify,
-    log_changed: Notify,
-    recall: Rc<Cell<bool>>,
-}
-
-impl Pending {
-    pub fn has_ended(&self) -> bool {
-        self.outcome.get().is_some()
-    }
-
-    fn is(&self, item: &Item) -> bool {
-        self.item.borrow().as_ref() == Some(item)
-    }
-
-    fn is_near(&self) -> bool {
-        self.item.borrow().is_some() || self.large.borrow().len() <= MAX_PAGE_BYTES
-    }
-
-    fn end(&self, outcome: Result<Outcome, Error>) {
-        self.outcome.get_or_init(|| outcome);
-        self.large.take();
-        self.check.take();
-        self.ended.notify_all();
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    /// In the order of their calls. Those that have ended leave when they reach the front.
-    queue: VecDeque<Rc<Pending>>,
-    /// How many of them the present turn has dealt with.
-    taken: usize,
+    main: Line,
+    backlog: Line,
+    pushed: u64,
+    turn: u64,
+    passes: u32,
     /// Where in the log each was proposed, in any turn. A later leader may adopt any of those heads.
     places: BTreeMap<u64, Vec<Rc<Pending>>>,
     /// Withdrawn, and left out of the present turn. Its next decided head ends them.
@@ -152,91 +65,109 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, bytes: Vec<u8>, kind: Kind, log_changed: &Notify) -> Appending {
-        let (item, large) = match bytes.len() {
-            ..=MAX_INLINE_BYTES => (RefCell::new(Some(Item::Inline(bytes))), RefCell::default()),
-            _ => (RefCell::default(), bytes.into()),
-        };
-        let (check, was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
-        let (log_changed, recall) = (log_changed.clone(), Rc::clone(&self.recall));
-        let pending = Rc::new(Pending {
-            large,
-            item,
-            kind,
-            check,
-            was_proposed,
-            is_withdrawn,
-            is_placed,
-            outcome,
-            ended,
-            log_changed,
-            recall,
-        });
+    pub fn push(&mut self, bytes: Vec<u8>, kind: Kind, rank: Rank, changed: &Notify) -> Appending {
+        self.pushed += 1;
+        let (sort, recall) = ((kind, rank, self.pushed), Rc::clone(&self.recall));
+        let pending = Rc::new(Pending::new(bytes, sort, changed.clone(), recall));
         self.unstored.extend(pending.item.borrow().is_none().then(|| Rc::clone(&pending)));
-        self.queue.push_back(Rc::clone(&pending));
+        let line = if rank == Rank::Backlog { &mut self.backlog } else { &mut self.main };
+        line.queue.push_back(Rc::clone(&pending));
         Appending(pending)
+    }
+
+    /// The entry then stands in both lines, and goes with the quicker.
+    pub fn bring_forward(&mut self, pending: &Rc<Pending>) {
+        if pending.rank == Rank::Backlog && !pending.is_forward.replace(true) {
+            self.main.queue.push_back(Rc::clone(pending));
+        }
+    }
+
+    pub fn bring_all_forward(&mut self) {
+        for pending in &self.backlog.queue {
+            self.main.queue.extend((!pending.is_forward.replace(true)).then(|| Rc::clone(pending)));
+        }
+        self.backlog = Line::default();
     }
 
     /// The log has moved, and has none of these entries. Their pieces lie under its first key.
     pub fn begin_anew(&mut self) {
         self.places.clear();
-        let large = self.queue.iter().filter(|pending| !pending.large.borrow().is_empty());
+        let backlog = self.backlog.queue.iter().filter(|it| !it.is_forward.get());
+        let large =
+            self.main.queue.iter().chain(backlog).filter(|it| !it.large.borrow().is_empty());
         self.unstored = large.cloned().collect();
         self.unstored.iter().for_each(|pending| drop(pending.item.take()));
     }
 
+    /// It also drops those that have ended.
+    fn oldest(&mut self) -> Option<&Rc<Pending>> {
+        self.main.first().into_iter().chain(self.backlog.first()).min_by_key(|it| it.serial)
+    }
+
+    /// It changes whenever the entry that has waited longest ends.
+    pub fn oldest_serial(&mut self) -> Option<u64> {
+        self.oldest().map(|pending| pending.serial)
+    }
+
     pub fn is_empty(&mut self) -> bool {
-        self.drop_ended();
-        self.queue.is_empty()
+        self.oldest().is_none()
     }
 
     /// Whether a turn would be of use. One piece is stored as soon as a turn is won.
     pub fn wants_turn(&mut self) -> bool {
-        self.drop_ended();
-        self.queue.front().is_some_and(|first| first.is_near())
+        self.oldest().is_some_and(|it| it.is_near())
+            || self.main.first().is_some_and(|it| it.is_near())
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.main.queue.iter().any(|it| it.rank == Rank::Awaited && !it.has_ended())
     }
 
     /// Whether the next entry to propose lacks only its one piece.
     pub fn awaits_piece(&self) -> bool {
-        let next = self.queue.get(self.taken).filter(|next| !next.has_ended());
+        let next = self.main.queue.get(self.main.taken).filter(|next| !next.has_ended());
         next.is_some_and(|next| next.item.borrow().is_none() && next.is_near())
     }
 
     /// Begins a turn. What the adopted head has already is not proposed again.
     pub fn adopt(&mut self, open: &Open) {
-        self.queue.iter().for_each(|pending| pending.is_placed.set(false));
-        (self.taken, self.doubtful) = (0, Vec::new());
+        self.turn += 1;
+        (self.main.taken, self.backlog.taken, self.doubtful) = (0, 0, Vec::new());
         self.recall.set(false);
         for (number, entry) in (open.first..).zip(&open.entries) {
             let proposed = self.places.get(&number).into_iter().flatten();
             let same = proposed.filter(|pending| pending.is(&entry.item));
-            same.for_each(|pending| pending.is_placed.set(true));
+            same.for_each(|pending| pending.placed_in.set(Some(self.turn)));
         }
     }
 
-    /// The next entry to propose.
-    pub fn next(&mut self) -> Option<Appending> {
-        loop {
-            let pending = self.queue.get(self.taken)?;
-            if pending.has_ended() || pending.is_placed.get() {
-                self.taken += 1;
-            } else if pending.is_withdrawn.get() {
-                self.doubtful.push(Rc::clone(pending));
-                self.taken += 1;
-            } else {
-                return pending.item.borrow().is_some().then(|| Appending(Rc::clone(pending)));
-            }
+    /// The entries that may be proposed next: that of the main line, and that of the backlog.
+    pub fn next(&mut self) -> [Option<Appending>; 2] {
+        let main = self.main.next(self.turn, &mut self.doubtful);
+        let backlog = self.backlog.next(self.turn, &mut self.doubtful);
+        if backlog.is_none() {
+            self.passes = 0;
         }
+        let backlog = backlog.filter(|it| main.as_ref().is_none_or(|main| it.serial < main.serial));
+        [main, backlog].map(|next| next.filter(|it| it.item.borrow().is_some()).map(Appending))
     }
 
-    /// Proposes the [next](Self::next) entry, which will have this `number`.
-    pub fn take(&mut self, number: u64) -> Option<(Entry, Kind)> {
-        let Appending(pending) = self.next()?;
+    /// Whether the backlog's next entry is due, however much else waits.
+    pub fn owes_backlog(&self) -> bool {
+        self.passes >= MAX_PASSES
+    }
+
+    /// Proposes one of the [next](Self::next) entries, which will have this `number`.
+    pub fn take(&mut self, Appending(pending): &Appending, number: u64) -> Option<Entry> {
         let (item, joined) = (pending.item.borrow().clone()?, pending.large.borrow().clone());
         pending.was_proposed.set(true);
-        self.places.entry(number).or_default().push(Rc::clone(&pending));
-        self.taken += 1;
-        Some((Entry { item, joined }, pending.kind))
+        pending.placed_in.set(Some(self.turn));
+        self.places.entry(number).or_default().push(Rc::clone(pending));
+        self.passes = match pending.rank {
+            Rank::Backlog => self.passes.saturating_sub(1),
+            _ => MAX_PASSES.min(self.passes + 1),
+        };
+        Some(Entry { item, joined })
     }
 
     /// Whether the turn must end, since each of its heads extends the one before.
@@ -264,16 +195,11 @@ impl Outbox {
 
     pub fn end_decided(&mut self, decided: Vec<Rc<Pending>>) {
         decided.iter().for_each(|pending| pending.end(Ok(Outcome::Decided)));
-        self.drop_ended();
+        self.oldest();
     }
 
     pub fn end_all(&mut self, error: &Error) {
-        std::mem::take(self).queue.iter().for_each(|pending| pending.end(Err(error.clone())));
-    }
-
-    fn drop_ended(&mut self) {
-        while self.queue.pop_front_if(|pending| pending.has_ended()).is_some() {
-            self.taken = self.taken.saturating_sub(1);
-        }
+        let Self { main, backlog, .. } = std::mem::take(self);
+        main.queue.iter().chain(&backlog.queue).for_each(|it| it.end(Err(error.clone())));
     }
 }

@@ -1,7 +1,6 @@
 //! Readings: for callers, and to follow the log while the copy waits for a turn.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -14,22 +13,22 @@ use crate::{Error, Reading};
 
 /// A caller cannot share a reading that has begun. Beyond this many, callers gather for the next.
 const READINGS_AT_ONCE: usize = 4;
-/// A copy that waits peeks this often. Its peeks overlap, since on stale news it would bid out of turn.
-const POLL_GAP: Duration = Duration::from_millis(100);
+/// The peeks of a copy that waits overlap, since on stale news it would bid out of turn.
 const POLLS_AT_ONCE: usize = 3;
 
 impl Run<'_> {
     pub async fn keep_reading(&self) -> Error {
-        let (polls, mut poll_due) = (Cell::new(0), Time(0));
+        let (polls, mut polled_at) = (Cell::new(0), None::<Time>);
         let mut readings = FuturesUnordered::new();
         loop {
             let (client, changed) = (self.client(), self.shared.changed.notified());
             if readings.len() < READINGS_AT_ONCE + polls.get() && self.shared.reads.any() {
                 readings.push(Either::Left(self.serve(self.shared.reads.take())));
             }
-            let due = (self.is_waiting.get() && polls.get() < POLLS_AT_ONCE).then_some(poll_due);
+            let gap = self.poll_gap.get().filter(|_| polls.get() < POLLS_AT_ONCE);
+            let due = gap.map(|gap| polled_at.map_or(Time(0), |it| it + gap));
             if due.is_some_and(|due| due <= client.now()) {
-                poll_due = client.now() + POLL_GAP;
+                polled_at = Some(client.now());
                 polls.set(polls.get() + 1);
                 readings.push(Either::Right(self.poll(&polls)));
                 continue;

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{Either, pending, select};
 use thistle_client::Client;
@@ -32,8 +33,8 @@ pub(crate) struct Run<'a> {
     pub fetcher: Fetcher,
     pub storer: Storer,
     pub turns: RefCell<Turns>,
-    /// The copy wants a turn that another holds.
-    pub is_waiting: Cell<bool>,
+    /// How often the copy looks at the log, while it wants a turn that another holds.
+    pub poll_gap: Cell<Option<Duration>>,
     pub catching_up: Semaphore,
     /// When the catching up began that is under way.
     pub behind_since: Cell<Option<Time>>,
@@ -57,7 +58,7 @@ impl<'a> Run<'a> {
             fetcher: Fetcher::new(),
             storer: Storer::new(),
             turns: Turns::new(owner.client().now(), owner.unix_ms(), last_bid).into(),
-            is_waiting: Cell::new(false),
+            poll_gap: Cell::new(None),
             catching_up: Semaphore::new(1),
             behind_since: Cell::new(None),
             failed_catch_ups: Cell::new(0),
@@ -123,6 +124,7 @@ impl<'a> Run<'a> {
         if !fresh.is_empty() {
             self.save(start, &fresh, cursor)?;
             self.shared.outbox.borrow_mut().end_decided(own);
+            self.shared.followed_at.set((!self.shared.has_turn.get()).then(|| self.client().now()));
         }
         if has_moved { Err(Error::Moved) } else { Ok(()) }
     }

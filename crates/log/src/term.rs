@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::format::{Entry, Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
-use crate::outbox::{Appending, Kind, Verdict};
+use crate::pending::{Appending, Kind, Rank, Verdict};
 use crate::run::{Run, alarm};
 use crate::text::Text;
 use crate::turns::Bid;
@@ -152,9 +152,10 @@ impl<'a> Term<'a> {
         // The owner may withdraw its entries once it has folded those that were adopted.
         while shared.is_leading.get()
             && self.draft.has_room()
-            && let Some((entry, kind)) = self.take_entry()
+            && let Some((entry, Appending(pending))) = self.take_entry()
         {
-            self.draft.push(entry.item.clone());
+            let kind = pending.kind;
+            self.draft.push(entry.item.clone(), pending.rank == Rank::Awaited);
             self.open.entries.push(entry);
             if kind != Kind::Fact {
                 self.facts_from = self.draft.end();
@@ -192,22 +193,33 @@ impl<'a> Term<'a> {
         .await
     }
 
-    /// The next entry that its check lets pass.
-    fn take_entry(&mut self) -> Option<(Entry, Kind)> {
+    /// The next entry that its check lets pass. The backlog fills only the room that the link has to spare,
+    /// since all later entries wait for its pages, and a lost turn wastes them.
+    fn take_entry(&mut self) -> Option<(Entry, Appending)> {
         let (outbox, number) = (&self.run.shared.outbox, self.draft.end());
-        loop {
-            let next = outbox.borrow_mut().next()?;
-            match next.verdict() {
-                Some(Verdict::Wait) => return None,
-                Some(Verdict::Withdraw) => next.leave_out(),
-                Some(Verdict::Go) => {
-                    self.unsent.push_back((number, self.run.client().now(), next));
-                    break;
+        let has_room = self.draft.unstored_bytes() < self.run.storer.window_bytes();
+        'lines: loop {
+            let [main, backlog] = outbox.borrow_mut().next();
+            let lines = match outbox.borrow().owes_backlog() {
+                true => [backlog, main],
+                false => [main, backlog.filter(|_| has_room)],
+            };
+            for next in lines.into_iter().flatten() {
+                match next.verdict() {
+                    Some(Verdict::Wait) => continue,
+                    Some(Verdict::Withdraw) => {
+                        next.leave_out();
+                        continue 'lines;
+                    }
+                    Some(Verdict::Go) => {
+                        self.unsent.push_back((number, self.run.client().now(), next.clone()))
+                    }
+                    None => {}
                 }
-                None => break,
+                return Some((outbox.borrow_mut().take(&next, number)?, next));
             }
+            return None;
         }
-        outbox.borrow_mut().take(number)
     }
 
     /// Whether all that the next head would be the first to have still passes. If not, the turn is about to end.

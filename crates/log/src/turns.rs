@@ -143,6 +143,10 @@ impl Turns {
         won
     }
 
+    pub fn is_held_by_another(&self) -> bool {
+        self.holder.is_some_and(|holder| !holder.is_own)
+    }
+
     pub fn is_outbid(&self, bid: Bid) -> bool {
         self.holder.is_some_and(|holder| holder.bid > bid)
     }

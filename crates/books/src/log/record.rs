@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, Signature};
-use thistle_money::{Amount, Input, Note, TxId};
+use thistle_money::{Amount, Input, Note, OneTimeKey, TxId};
 use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
@@ -162,6 +162,11 @@ impl Intent {
     /// The `books` have the lines of the items that it names.
     pub fn plan(&self, books: &Books) -> Result<Option<Plan>, StoreError> {
         Ok(self.plan.clone().with_items(books)?.plan())
+    }
+
+    /// The keys of those that it spends.
+    pub fn coins(&self) -> impl Iterator<Item = &OneTimeKey> {
+        self.plan.inputs().iter().map(|input| &input.key)
     }
 
     pub fn has_id(&self, id: &str) -> bool {

@@ -72,6 +72,10 @@ impl TightPlan {
             .filter_map(|(id, lines)| Some((Batch::of(&id.as_ref()?.0)?, lines)))
     }
 
+    pub fn inputs(&self) -> &[Input] {
+        &self.inputs.0
+    }
+
     pub fn has_id(&self, wanted: &str) -> bool {
         self.orders.0.iter().any(|(id, _)| id.as_ref().is_some_and(|id| id.0 == wanted))
     }

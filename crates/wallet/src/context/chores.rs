@@ -1,10 +1,12 @@
 //! Facts that wait on disk for the log, and the notes that may be cleared once it has them.
 //!
-//! Chores go in order, ahead of any other record of this copy, or by themselves when they are due.
+//! The log gets them in order, along with any other record of this copy, or by themselves when they are due.
+//! [`backlog`](super::backlog) says which records then pass them.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
@@ -12,7 +14,7 @@ use thistle_books::WalletError;
 use thistle_books::log::Chore;
 use thistle_client::NoteId;
 use thistle_client::sync::Notify;
-use thistle_log::{Error, Log};
+use thistle_log::{Appending, Error, Haste};
 use thistle_protocol::Time;
 
 use super::above::Notice;
@@ -28,13 +30,34 @@ const BATCH_SPREAD_MS: u64 = 20_000;
 /// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
 const ENDED_WITHIN: Duration = Duration::from_millis(100);
 const BACKUP_PAUSE: Duration = Duration::from_secs(3);
+/// A busy wallet has its heads backed up for the sake of notes this often.
+const CLEARING_PAUSE: Duration = Duration::from_millis(250);
+/// While another copy leads, so many notes wait to be cleared. Older ones are left to that copy.
+const MAX_LOGGED_NOTES: usize = 1 << 16;
+
+/// Chores that the log has been given.
+struct Batch {
+    end: u64,
+    entries: Vec<Appending>,
+    notes: Vec<(u32, NoteId)>,
+    _haste: Option<Haste>,
+}
 
 #[derive(Default)]
 pub(crate) struct Chores {
     /// This run has given the log the chores before this one.
     sent: Cell<u64>,
-    /// Batches whose notes are not cleared yet.
-    batches: Cell<u64>,
+    batches: RefCell<VecDeque<Batch>>,
+    /// A task ends those in their order.
+    is_ending: Cell<bool>,
+    /// Notes whose payments are logged, by their addresses' numbers.
+    logged_notes: RefCell<VecDeque<(u32, NoteId)>>,
+    /// A task sees that every home has those payments.
+    is_backing_up: Cell<bool>,
+    /// So many more are clearing notes.
+    clearings: Cell<u64>,
+    /// Each caller that waits for chores has a clone.
+    waiters: Rc<()>,
     due_at: Cell<Option<Time>>,
     closes_without_warning: Cell<bool>,
     /// Notified when a batch is logged, and when its notes are cleared.
@@ -47,6 +70,7 @@ impl Context {
             return Ok(());
         }
         let end = self.read(|books| Ok(books.totals.next_chore))?;
+        let _waiting = self.wait_for_chores();
         let left = || self.read(|books| Ok(end.saturating_sub(books.totals.first_chore)));
         self.archive_within(Duration::ZERO);
         self.wait_while_progressing([&self.chores.signal], left).await?;
@@ -65,9 +89,19 @@ impl Context {
 
     pub async fn await_archive(&self) -> Result<()> {
         let end = self.read(|books| Ok(books.totals.next_chore))?;
+        let _waiting = self.wait_for_chores();
         self.archive_within(Duration::ZERO);
         self.until([&self.chores.signal], || self.read(|books| Ok(books.totals.first_chore >= end)))
             .await
+    }
+
+    /// While the result lives, chores are not left to another copy.
+    pub(super) fn wait_for_chores(&self) -> Rc<()> {
+        Rc::clone(&self.chores.waiters)
+    }
+
+    pub fn may_defer_chores(&self) -> bool {
+        self.is_online() && Rc::strong_count(&self.chores.waiters) == 1
     }
 
     pub fn hurry_archive(&self) {
@@ -139,48 +173,88 @@ impl Context {
     }
 
     fn send_batch(&self, serials: Range<u64>, is_last: bool) -> Result<()> {
-        let chores = &self.chores;
-        let Range { start, end } = serials;
-        let (mut appended, mut notes) = (Vec::new(), BTreeMap::<u32, Vec<NoteId>>::new());
+        let (end, mut entries, mut notes) = (serials.end, Vec::new(), Vec::new());
         for serial in serials {
             match self.read(|books| books.chore(serial))? {
                 Chore::Log(record) => {
                     if !self.read(|books| books.has_logged(&record, self.view_keys()))? {
-                        let append = if record.is_fact() { Log::append_fact } else { Log::append };
-                        appended.push(append(&self.log, self.entry_of(&record)?)?);
+                        entries.push(self.queue(&record)?);
                     }
                 }
-                Chore::Clear { address_number, note } => {
-                    notes.entry(address_number).or_default().push(note);
-                }
+                Chore::Clear { address_number, note } => notes.push((address_number, note)),
             }
         }
+        let chores = &self.chores;
+        let is_hasty = is_last || !notes.is_empty() && !self.may_defer_chores();
+        let _haste = is_hasty.then(|| self.log.hasten_backups());
         chores.sent.set(end);
-        chores.batches.update(|count| count + 1);
-        let haste = (is_last || !notes.is_empty()).then(|| self.log.hasten_backups());
-        self.spawn(async move |this| {
-            // The last says nothing of the others, since it may equal another copy's entry.
-            for entry in appended {
+        chores.batches.borrow_mut().push_back(Batch { end, entries, notes, _haste });
+        if !chores.is_ending.replace(true) {
+            // After a failure no later batch may end.
+            self.spawn(async |this| this.end_batches().await);
+        }
+        Ok(())
+    }
+
+    async fn end_batches(&self) -> Result<()> {
+        let chores = &self.chores;
+        let next = || chores.batches.borrow_mut().pop_front();
+        while let Some(Batch { end, entries, notes, _haste }) = next() {
+            // The last says nothing of the others, which it may have passed.
+            for entry in entries {
                 entry.outcome().await?;
             }
-            drop(haste);
-            this.until([&this.chores.signal], || {
-                this.read(|books| Ok(books.totals.first_chore >= start))
-            })
-            .await?;
-            this.change(|books| books.drop_chores(end))?;
-            this.chores.signal.notify_all();
-            if this.is_online() {
-                this.notice(Notice::CaughtUp);
+            self.change(|books| books.drop_chores(end))?;
+            chores.signal.notify_all();
+            if self.is_online() {
+                self.notice(Notice::CaughtUp);
             }
-            // A note that stays is listed again one day, and comes back here.
-            if !notes.is_empty() && this.may_clear().await? {
-                this.clear_soon(notes).await;
+            self.clear_later(notes);
+        }
+        chores.is_ending.set(false);
+        Ok(())
+    }
+
+    /// A note that stays is listed again one day, and comes back here.
+    fn clear_later(&self, notes: Vec<(u32, NoteId)>) {
+        let mut logged = self.chores.logged_notes.borrow_mut();
+        logged.extend(notes);
+        let excess = logged.len().saturating_sub(MAX_LOGGED_NOTES);
+        logged.drain(..excess);
+        if !logged.is_empty() && !self.chores.is_backing_up.replace(true) {
+            self.spawn(async |this| {
+                let cleared = this.clear_logged_notes().await;
+                this.chores.is_backing_up.set(false);
+                this.chores.signal.notify_all();
+                cleared
+            });
+        }
+    }
+
+    async fn clear_logged_notes(&self) -> Result<()> {
+        let chores = &self.chores;
+        while !chores.logged_notes.borrow().is_empty() {
+            // Only a leader learns what the homes have, and the copy that leads is clearing the same notes.
+            while self.may_defer_chores() && self.log.follows_another(self.now()) {
+                self.client().timeout(CLEARING_PAUSE, chores.signal.notified()).await;
             }
-            this.chores.batches.update(|count| count - 1);
-            this.chores.signal.notify_all();
-            Ok(())
-        });
+            let (began, mut notes) = (self.now(), BTreeMap::<u32, Vec<NoteId>>::new());
+            for (address_number, note) in chores.logged_notes.take() {
+                notes.entry(address_number).or_default().push(note);
+            }
+            if self.may_clear().await? {
+                chores.clearings.update(|count| count + 1);
+                self.spawn(async |this| {
+                    this.clear_soon(notes).await;
+                    this.chores.clearings.update(|count| count - 1);
+                    this.chores.signal.notify_all();
+                    Ok(())
+                });
+            }
+            if self.may_defer_chores() && !chores.logged_notes.borrow().is_empty() {
+                self.client().sleep_until(began + CLEARING_PAUSE).await;
+            }
+        }
         Ok(())
     }
 
@@ -198,8 +272,14 @@ impl Context {
         }
     }
 
-    /// Waits for the batches whose notes are not cleared yet, for as long as some keep ending.
+    /// Waits for the notes that are not cleared yet, for as long as they keep getting on.
     pub(super) async fn await_clearing(&self) -> Result<()> {
-        self.wait_while_progressing([&self.chores.signal], || Ok(self.chores.batches.get())).await
+        let (chores, _waiting) = (&self.chores, self.wait_for_chores());
+        // Each step leaves less, although it may begin the next.
+        let left = || {
+            let batches = chores.batches.borrow().len() as u64 + u64::from(chores.is_ending.get());
+            Ok(4 * batches + 2 * u64::from(chores.is_backing_up.get()) + chores.clearings.get())
+        };
+        self.wait_while_progressing([&chores.signal], left).await
     }
 }

@@ -5,7 +5,7 @@
 
 use thistle_books::log::{Plain, Record};
 use thistle_books::{Stage, WalletError};
-use thistle_log::{Appending, Log};
+use thistle_log::Appending;
 
 use super::above::Notice;
 use super::{Context, Result};
@@ -45,7 +45,7 @@ impl Context {
         Ok(())
     }
 
-    /// Queues a record behind the chores, which may bring the coins that it names. Only for a caller
+    /// Queues a record behind the chores that it [rests on](super::backlog). Only for a caller
     /// that has [awaited the import](Self::await_import).
     pub fn append(&self, record: Plain) -> Result<Appending> {
         self.append_any(&record.into())
@@ -58,10 +58,7 @@ impl Context {
 
     pub(super) fn append_any(&self, record: &Record) -> Result<Appending> {
         self.send_chores()?;
-        // A reader that finds an intent open goes by its spends.
-        let is_intent = matches!(record, Record::Intent(_));
-        let append = if is_intent { Log::append_traceable } else { Log::append };
-        Ok(append(&self.log, self.entry_of(record)?)?)
+        self.queue(record)
     }
 
     pub(super) fn entry_of(&self, record: &Record) -> Result<Entry> {
@@ -76,6 +73,7 @@ impl Context {
     /// Returns once the fold has had the record, which may not have counted.
     pub async fn record(&self, record: Plain) -> Result<()> {
         self.await_import().await?;
+        let _waiting = self.wait_for_chores();
         self.append(record)?.outcome().await?;
         Ok(())
     }

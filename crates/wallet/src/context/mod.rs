@@ -1,6 +1,7 @@
 //! What every part works with: the keys, the client, the log, the books and the tasks.
 
 mod above;
+mod backlog;
 mod chores;
 mod clock;
 mod fence;
@@ -40,6 +41,7 @@ pub(crate) use reading::Interest;
 pub(crate) use settles::{Outcome, Unsettled};
 pub(crate) use stalls::unless;
 
+use backlog::Backlog;
 use chores::Chores;
 use flushing::Flushes;
 use gate::Gate;
@@ -83,6 +85,7 @@ pub(crate) struct Context {
     presence: Presence,
     stage: Cell<Stage>,
     chores: Chores,
+    backlog: Backlog,
     gate: Gate,
     flushes: Flushes,
     certificates: Certificates,
@@ -116,6 +119,7 @@ impl Context {
             presence: Presence::default(),
             stage: Cell::new(stage),
             chores: Chores::default(),
+            backlog: Backlog::default(),
             gate: Gate::default(),
             flushes: Flushes::new(client.now()),
             client: RefCell::new(client),

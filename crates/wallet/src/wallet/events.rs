@@ -56,6 +56,7 @@ impl Parts {
             if matches!(record, Record::Lost { .. }) {
                 self.watching.moments().see_loss(cursor.entries());
             }
+            self.see_logged(&record);
             let now_unix_ms = self.unix_ms();
             self.enter(|books| books.fold(record, own, now_unix_ms))?;
         }
@@ -169,6 +170,10 @@ impl thistle_log::Owner for Owner {
 
     fn may_append(&self) -> bool {
         self.0.may_upgrade().unwrap_or(false)
+    }
+
+    fn may_defer(&self) -> bool {
+        self.0.may_defer_chores()
     }
 
     fn moves_to(&self, entry: &[u8]) -> Option<PublicKey> {

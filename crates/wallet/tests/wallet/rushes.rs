@@ -66,7 +66,6 @@ impl Shop {
 }
 
 #[test]
-#[should_panic(expected = "an invoice waits")] // Known bug: two-busy-copies-make-no-invoice
 fn two_busy_copies_make_invoices_in_time_as_one_does() {
     for sales in [5000, 4000, 6000] {
         let [alone, paired] = [1, 2].map(|copies| {
