@@ -42,7 +42,7 @@ pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};
 pub use moving::{NextKey, Opening};
-pub use pending::{Appending, Kind, Outcome, Rank, Verdict};
+pub use pending::{Appending, Kind, Outcome, Priority, Verdict};
 
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 16 << 20;
@@ -65,7 +65,7 @@ pub trait Owner {
         false
     }
 
-    /// Whether entries that are not [`Rank::Awaited`] may wait while another copy leads. Not so if this one is to exit after them.
+    /// Whether entries that are not [`Priority::Awaited`] may wait while another copy leads. Not so if this one is to exit after them.
     fn may_defer(&self) -> bool {
         false
     }

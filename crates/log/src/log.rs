@@ -15,8 +15,8 @@ use crate::leading::DEFERRAL;
 use crate::outbox::Outbox;
 use crate::run::Run;
 use crate::{
-    Advance, Appending, Cursor, Error, Haste, Keys, Kind, MAX_ENTRY_BYTES, NextKey, Owner, Rank,
-    SentAdvance,
+    Advance, Appending, Cursor, Error, Haste, Keys, Kind, MAX_ENTRY_BYTES, NextKey, Owner,
+    Priority, SentAdvance,
 };
 
 /// The result of [`Log::read`].
@@ -232,33 +232,33 @@ impl<E: Into<Vec<u8>>> Log<E> {
     /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
     /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
     pub fn append(&self, entry: E) -> Result<Appending, Error> {
-        self.append_as(entry, Kind::Plain, Rank::Awaited)
+        self.append_as(entry, Kind::Plain, Priority::Awaited)
     }
 
     /// The same for an entry whose effects show elsewhere whether it was decided. As a rule no further head
     /// is sent to show that, so it is open to a reader that cannot hear a whole quorum's votes.
     pub fn append_traceable(&self, entry: E) -> Result<Appending, Error> {
-        self.append_as(entry, Kind::Traceable, Rank::Awaited)
+        self.append_as(entry, Kind::Traceable, Priority::Awaited)
     }
 
     /// The same for a *fact*: an entry that other copies can use while it is open.
     /// No further head is sent to show it decided.
     pub fn append_fact(&self, entry: E) -> Result<Appending, Error> {
-        self.append_as(entry, Kind::Fact, Rank::Awaited)
+        self.append_as(entry, Kind::Fact, Priority::Awaited)
     }
 
-    /// Any of those, at any rank.
-    pub fn append_as(&self, entry: E, kind: Kind, rank: Rank) -> Result<Appending, Error> {
+    /// Any of those, at any priority.
+    pub fn append_as(&self, entry: E, kind: Kind, priority: Priority) -> Result<Appending, Error> {
         let entry: Vec<u8> = entry.into();
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Error::Oversized);
         }
         self.0.changed.notify_all();
-        Ok(self.0.outbox.borrow_mut().push(entry, kind, rank, &self.0.changed))
+        Ok(self.0.outbox.borrow_mut().push(entry, kind, priority, &self.0.changed))
     }
 
-    /// No entry that is appended from now on passes this one of the [backlog](Rank::Backlog), which may itself pass earlier ones.
+    /// No entry that is appended from now on passes this one of the [backlog](Priority::Backlog), which may itself pass earlier ones.
     pub fn bring_forward(&self, entry: &Appending) {
         self.0.outbox.borrow_mut().bring_forward(&entry.0);
     }

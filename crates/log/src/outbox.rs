@@ -11,7 +11,7 @@ use thistle_client::sync::Notify;
 use crate::Error;
 use crate::catch_up::Open;
 use crate::format::{Entry, Item};
-use crate::pending::{Appending, Kind, Outcome, Pending, Rank};
+use crate::pending::{Appending, Kind, Outcome, Pending, Priority};
 
 /// Once so many more entries have passed the backlog than have left it, the two lines take turns.
 const MAX_PASSES: u32 = 512;
@@ -65,19 +65,25 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, bytes: Vec<u8>, kind: Kind, rank: Rank, changed: &Notify) -> Appending {
+    pub fn push(
+        &mut self,
+        bytes: Vec<u8>,
+        kind: Kind,
+        priority: Priority,
+        changed: &Notify,
+    ) -> Appending {
         self.pushed += 1;
-        let (sort, recall) = ((kind, rank, self.pushed), Rc::clone(&self.recall));
+        let (sort, recall) = ((kind, priority, self.pushed), Rc::clone(&self.recall));
         let pending = Rc::new(Pending::new(bytes, sort, changed.clone(), recall));
         self.unstored.extend(pending.item.borrow().is_none().then(|| Rc::clone(&pending)));
-        let line = if rank == Rank::Backlog { &mut self.backlog } else { &mut self.main };
+        let line = if priority == Priority::Backlog { &mut self.backlog } else { &mut self.main };
         line.queue.push_back(Rc::clone(&pending));
         Appending(pending)
     }
 
     /// The entry then stands in both lines, and goes with the quicker.
     pub fn bring_forward(&mut self, pending: &Rc<Pending>) {
-        if pending.rank == Rank::Backlog && !pending.is_forward.replace(true) {
+        if pending.priority == Priority::Backlog && !pending.is_forward.replace(true) {
             self.main.queue.push_back(Rc::clone(pending));
         }
     }
@@ -120,7 +126,7 @@ impl Outbox {
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.main.queue.iter().any(|it| it.rank == Rank::Awaited && !it.has_ended())
+        self.main.queue.iter().any(|it| it.priority == Priority::Awaited && !it.has_ended())
     }
 
     /// Whether the next entry to propose lacks only its one piece.
@@ -163,8 +169,8 @@ impl Outbox {
         pending.was_proposed.set(true);
         pending.placed_in.set(Some(self.turn));
         self.places.entry(number).or_default().push(Rc::clone(pending));
-        self.passes = match pending.rank {
-            Rank::Backlog => self.passes.saturating_sub(1),
+        self.passes = match pending.priority {
+            Priority::Backlog => self.passes.saturating_sub(1),
             _ => MAX_PASSES.min(self.passes + 1),
         };
         Some(Entry { item, joined })

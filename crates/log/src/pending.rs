@@ -41,8 +41,8 @@ pub enum Kind {
 
 /// Who waits for an entry, and so what it gives way to.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub enum Rank {
-    /// Nobody does, and later entries of a higher rank pass it, unless it is [brought forward](crate::Log::bring_forward).
+pub enum Priority {
+    /// Nobody does, and later entries of a higher priority pass it, unless it is [brought forward](crate::Log::bring_forward).
     Backlog,
     /// Nobody does, so another copy that leads is given time to [make it needless](Appending::take_as_decided).
     Upkeep,
@@ -117,7 +117,7 @@ pub(crate) struct Pending {
     /// A large entry has none until its pieces are stored.
     pub item: RefCell<Option<Item>>,
     pub kind: Kind,
-    pub rank: Rank,
+    pub priority: Priority,
     /// It counts the calls of `append`.
     pub serial: u64,
     check: RefCell<Option<Rc<dyn Fn() -> Verdict>>>,
@@ -135,7 +135,7 @@ pub(crate) struct Pending {
 impl Pending {
     pub fn new(
         bytes: Vec<u8>,
-        (kind, rank, serial): (Kind, Rank, u64),
+        (kind, priority, serial): (Kind, Priority, u64),
         log_changed: Notify,
         recall: Rc<Cell<bool>>,
     ) -> Self {
@@ -149,7 +149,7 @@ impl Pending {
             large,
             item,
             kind,
-            rank,
+            priority,
             serial,
             check,
             was_proposed,

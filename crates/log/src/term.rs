@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::format::{Entry, Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
-use crate::pending::{Appending, Kind, Rank, Verdict};
+use crate::pending::{Appending, Kind, Priority, Verdict};
 use crate::run::{Run, alarm};
 use crate::text::Text;
 use crate::turns::Bid;
@@ -155,7 +155,7 @@ impl<'a> Term<'a> {
             && let Some((entry, Appending(pending))) = self.take_entry()
         {
             let kind = pending.kind;
-            self.draft.push(entry.item.clone(), pending.rank == Rank::Awaited);
+            self.draft.push(entry.item.clone(), pending.priority == Priority::Awaited);
             self.open.entries.push(entry);
             if kind != Kind::Fact {
                 self.facts_from = self.draft.end();

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use thistle_books::log::{Intent, Record};
 use thistle_books::{COMPLETED_PREFIX, INVOICE_PREFIX};
-use thistle_log::{Appending, Kind, Rank};
+use thistle_log::{Appending, Kind, Priority};
 use thistle_money::{OneTimeKey, TxId};
 
 use super::{Context, Result};
@@ -36,16 +36,16 @@ impl Context {
             _ if record.is_fact() => Kind::Fact,
             _ => Kind::Plain,
         };
-        let rank = match record {
+        let priority = match record {
             // A note is dropped after its money is logged, and a day is closed after its income.
             Record::Received(_)
             | Record::Parked { .. }
             | Record::Dropped(_)
-            | Record::Closed { .. } => Rank::Backlog,
-            Record::Ended { is_burnt: false, .. } => Rank::Upkeep,
-            _ => Rank::Awaited,
+            | Record::Closed { .. } => Priority::Backlog,
+            Record::Ended { is_burnt: false, .. } => Priority::Upkeep,
+            _ => Priority::Awaited,
         };
-        let append = || Ok(self.log.append_as(self.entry_of(record)?, kind, rank)?);
+        let append = || Ok(self.log.append_as(self.entry_of(record)?, kind, priority)?);
         match record {
             Record::Received(income) => {
                 let arrival = income.arrival(self.view_keys());

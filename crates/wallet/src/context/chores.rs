@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures_util::future::join;
 use thistle_books::WalletError;
 use thistle_books::log::Chore;
-use thistle_client::NoteId;
 use thistle_client::sync::Notify;
+use thistle_client::{NoteId, Rank};
 use thistle_log::{Appending, Error, Haste};
 use thistle_protocol::Time;
 
@@ -24,6 +24,8 @@ use super::{Context, Result};
 const BATCH_CHORES: u64 = 128;
 /// Each batch ends by itself, so that a slow link shows progress.
 const MAX_BATCH_CHORES: u64 = 512;
+/// While more wait for the log, the host is behind, and begins little other upkeep.
+const BEHIND_FROM_CHORES: u64 = 4096;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
 /// Up to this much is taken off each wait, or wallets that one payout paid would all write at once.
 const BATCH_SPREAD_MS: u64 = 20_000;
@@ -104,6 +106,11 @@ impl Context {
         self.is_online() && Rc::strong_count(&self.chores.waiters) == 1
     }
 
+    async fn as_chore<T>(&self, work: impl Future<Output = T>) -> T {
+        let rank = || if self.may_defer_chores() { Rank::Upkeep } else { Rank::Awaited };
+        self.client().ranked(rank, work).await
+    }
+
     pub fn hurry_archive(&self) {
         self.archive_within(Duration::ZERO);
     }
@@ -145,6 +152,9 @@ impl Context {
         due_at.set(Some(time));
         self.spawn(async move |this| {
             this.client().sleep_until(time).await;
+            if wait > ENDED_WITHIN {
+                this.client().await_leisure().await;
+            }
             this.await_import().await?;
             if this.chores.due_at.get() == Some(time) {
                 // A command exits after them.
@@ -198,8 +208,10 @@ impl Context {
 
     async fn end_batches(&self) -> Result<()> {
         let chores = &self.chores;
-        let next = || chores.batches.borrow_mut().pop_front();
+        let (next, mut backlog) = (|| chores.batches.borrow_mut().pop_front(), None);
         while let Some(Batch { end, entries, notes, _haste }) = next() {
+            let is_behind = chores.sent.get() - end + entries.len() as u64 > BEHIND_FROM_CHORES;
+            backlog = is_behind.then(|| backlog.unwrap_or_else(|| self.client().backlog()));
             // The last says nothing of the others, which it may have passed.
             for entry in entries {
                 entry.outcome().await?;
@@ -223,7 +235,7 @@ impl Context {
         logged.drain(..excess);
         if !logged.is_empty() && !self.chores.is_backing_up.replace(true) {
             self.spawn(async |this| {
-                let cleared = this.clear_logged_notes().await;
+                let cleared = this.as_chore(this.clear_logged_notes()).await;
                 this.chores.is_backing_up.set(false);
                 this.chores.signal.notify_all();
                 cleared
@@ -245,7 +257,7 @@ impl Context {
             if self.may_clear().await? {
                 chores.clearings.update(|count| count + 1);
                 self.spawn(async |this| {
-                    this.clear_soon(notes).await;
+                    this.as_chore(this.clear_soon(notes)).await;
                     this.chores.clearings.update(|count| count - 1);
                     this.chores.signal.notify_all();
                     Ok(())
