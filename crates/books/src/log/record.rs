@@ -169,6 +169,11 @@ impl Intent {
         self.plan.inputs().iter().map(|input| &input.key)
     }
 
+    /// Whether it pays only the wallet itself.
+    pub fn is_merge(&self) -> bool {
+        !self.plan.has_orders()
+    }
+
     pub fn has_id(&self, id: &str) -> bool {
         self.plan.has_id(id)
     }

@@ -76,6 +76,10 @@ impl TightPlan {
         &self.inputs.0
     }
 
+    pub fn has_orders(&self) -> bool {
+        !self.orders.0.is_empty()
+    }
+
     pub fn has_id(&self, wanted: &str) -> bool {
         self.orders.0.iter().any(|(id, _)| id.as_ref().is_some_and(|id| id.0 == wanted))
     }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use thistle_books::log::{Intent, Record};
 use thistle_books::{COMPLETED_PREFIX, INVOICE_PREFIX};
+use thistle_client::Rank;
 use thistle_log::{Appending, Kind, Priority};
 use thistle_money::{OneTimeKey, TxId};
 
@@ -43,6 +44,9 @@ impl Context {
             | Record::Dropped(_)
             | Record::Closed { .. } => Priority::Backlog,
             Record::Ended { is_burnt: false, .. } => Priority::Upkeep,
+            Record::Intent(it) if it.is_merge() && self.client().rank() == Rank::Upkeep => {
+                Priority::Backlog
+            }
             _ => Priority::Awaited,
         };
         let append = || Ok(self.log.append_as(self.entry_of(record)?, kind, priority)?);
@@ -56,6 +60,11 @@ impl Context {
                 return append()
                     .inspect(|it| drop(ends.borrow_mut().insert(*transaction, it.clone())));
             }
+            // A command waits for both, and on a narrow link the merge's spends would be resent behind the pages.
+            Record::Intent(intent) if intent.is_merge() && !self.is_online() => {
+                self.log.bring_all_forward()
+            }
+            Record::Intent(_) if priority == Priority::Backlog => {}
             Record::Intent(intent) => intent.coins().for_each(|key| self.bring_coin(key)),
             Record::Signed(all) => {
                 all.intents().flat_map(Intent::coins).for_each(|key| self.bring_coin(key))

@@ -92,7 +92,6 @@ fn a_shop_that_has_credited_a_rush_pays_about_as_soon_as_a_calm_one() {
 }
 
 #[test]
-#[should_panic(expected = "an invoice waits")] // Known bug: rush-at-a-gateway-crawls
 fn a_shop_makes_invoices_in_time_after_a_rush_at_a_gateways_rate() {
     let [wide, narrow] = [1_000_000, 8000].map(|kbit_per_s| {
         let mut shop = Shop::new(1, Duration::ZERO);
