@@ -3,6 +3,7 @@
 mod advances;
 mod agreement;
 mod appending;
+mod backlog;
 mod basics;
 mod busy;
 mod checks;

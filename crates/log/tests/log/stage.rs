@@ -67,6 +67,10 @@ impl Owner for Folder {
         self.appends
     }
 
+    fn may_defer(&self) -> bool {
+        true
+    }
+
     fn fold(&self, first: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted> {
         let mut disk = self.disk.borrow_mut();
         assert_eq!(first, disk.entries.len() as u64);

@@ -3,6 +3,7 @@
 mod amendments;
 mod attachments;
 mod attended;
+mod backlogs;
 mod busy_copies;
 mod busy_shops;
 mod cancels;
