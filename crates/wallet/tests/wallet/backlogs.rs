@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_protocol::Request;
+use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::{Payment, Trade};
 use thistle_world::{PATIENCE, Verdict, Width};
 
@@ -96,13 +96,16 @@ fn a_standby_leaves_the_log_to_a_busy_copy_and_the_inbox_is_cleared() {
     town.crash(&shop);
     town.world.run_for(SECOND * 70);
     assert_eq!(standby.received().len(), 3000);
-    let (fresh, fetches) = (town.seed_only(1), Rc::new(Cell::new(0)));
-    let (id, counted) = (fresh.id, Rc::clone(&fetches));
+    let (fresh, notes_left) = (town.seed_only(1), Rc::new(Cell::new(0)));
+    let (id, counted) = (fresh.id, Rc::clone(&notes_left));
     town.world.filter(move |it| {
-        let is_fetch = matches!(request(it), Some(Request::Take { .. }));
-        counted.update(|count| count + usize::from(is_fetch && it.from == id));
+        if let Message::Reply { body: Reply::Notes(notes), .. } = &it.message
+            && it.to == id
+        {
+            counted.update(|count| count + notes.len());
+        }
         Verdict::Pass
     });
     town.sync(&fresh);
-    assert_eq!((fresh.received().len(), fetches.get()), (3000, 0));
+    assert_eq!((fresh.received().len(), notes_left.get()), (3000, 0));
 }
