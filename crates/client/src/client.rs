@@ -216,6 +216,7 @@ impl Client {
         links.window.is_congested(self.now())
             || links.window.are_nodes_overloaded(self.now())
             || links.is_backed_up(self.now())
+            || links.marks.is_slow(self.now())
     }
 
     pub(crate) fn quorum(&self) -> Quorum {

@@ -184,7 +184,7 @@ impl Machine for Host {
 
     fn next_deadline(&self) -> Option<Time> {
         let links = self.client.links();
-        let output = links.has_output().then(|| self.client.now());
+        let output = links.has_output(self.client.now()).then(|| self.client.now());
         [output, links.next_deadline(), self.client.shared.executor.next_deadline()]
             .into_iter()
             .flatten()

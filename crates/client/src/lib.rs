@@ -31,6 +31,7 @@ mod links;
 mod listing;
 mod lookup;
 mod mailbox;
+mod marks;
 pub mod names;
 mod path;
 mod queues;

@@ -20,6 +20,7 @@ use crate::Stats;
 use crate::lane::Lane;
 use crate::latest::Latest;
 use crate::mailbox::{Delivery, Mailbox};
+use crate::marks::Marks;
 use crate::stalls::Belief;
 use crate::window::{Class, Flight, Load, Window};
 
@@ -57,6 +58,8 @@ struct Call {
     held_since: Option<Time>,
     /// From when until when the first such message waited, if that was long.
     first_wait: Option<(Time, Time)>,
+    /// The number of its last message, among all of the host's.
+    number: u64,
 }
 
 impl Call {
@@ -115,6 +118,7 @@ pub(crate) struct Links {
     /// The calls that wait for room, by class.
     held: [VecDeque<u64>; Class::ALL.len()],
     pub window: Window,
+    pub marks: Marks,
     /// The size that replies to each kind of request have lately had.
     reply_bytes: HashMap<Discriminant<Request>, usize>,
     /// How many bytes the path takes now, if it pushes back and does not drop.
@@ -149,6 +153,7 @@ impl Links {
             getting_on,
             held,
             window: Window::new(),
+            marks: Marks::default(),
             reply_bytes,
             random,
             busy,
@@ -196,6 +201,7 @@ impl Links {
             wanted_since: wanted_since.unwrap_or(now),
             held_since: None,
             first_wait: None,
+            number: 0,
         };
         self.calls.insert(id, call);
         self.send(now, id);
@@ -246,11 +252,34 @@ impl Links {
     pub fn held_until(&self, id: u64, witnesses: usize) -> Option<Time> {
         let (call, moved_at) = (self.calls.get(&id)?, self.getting_on.of_as_many_as(witnesses));
         let unsent_since = call.held_since.filter(|_| call.counted.is_none());
-        let wait = unsent_since.map(|since| (since, self.moved_at)).or(call.first_wait);
+        let queued_since = call.counted.filter(|_| self.is_at_gateway(call)).map(|it| it.since);
+        let wait = (unsent_since.map(|since| (since, self.moved_at)))
+            .or(queued_since.filter(|_| call.sends == 1).map(|since| (since, since + EXCUSED_WAIT)))
+            .or(call.first_wait);
         let excuse = |(since, until): (Time, Time)| {
             until.min(moved_at.unwrap_or(since).max(since) + EXCUSED_WAIT)
         };
         self.streamed_at(call).max(wait.map(excuse))
+    }
+
+    /// Whether a gateway has yet to forward the call's last send.
+    fn is_at_gateway(&self, call: &Call) -> bool {
+        call.flight.is_some() && self.marks.is_waiting(call.number)
+    }
+
+    /// Takes a mark that a gateway has returned, and says whether it has forwarded more. A call that it has delayed
+    /// gets its whole timeout from now.
+    pub fn pass_mark(&mut self, now: Time, mark: u64) -> bool {
+        let Some(delayed) = self.marks.pass(now, mark) else { return false };
+        for (number, id, sent_at) in delayed {
+            let is_last = |call: &&mut Call| call.number == number && call.flight.is_some();
+            let Some(call) = self.calls.get_mut(&id).filter(is_last) else { continue };
+            if call.sends == 1 && now - sent_at > SLOW {
+                call.first_wait = Some((call.first_wait.map_or(sent_at, |(since, _)| since), now));
+            }
+            self.wait(now, id);
+        }
+        true
     }
 
     /// When a stream last moved that may be carrying this call or its first answer.
@@ -303,6 +332,7 @@ impl Links {
         if call.flight.is_some()
             && call.sends == 1
             && !self.load(call).is_long()
+            && !self.is_at_gateway(call)
             && self.window.has_room(Class::Short)
         {
             self.transmit(now, id, true);
@@ -313,6 +343,7 @@ impl Links {
     /// follow this host to its new address.
     pub fn send_all_again(&mut self, now: Time) {
         self.by_node.clear();
+        self.marks.restart();
         let open = self.calls.iter().filter(|(_, call)| call.mailbox.is_some());
         for id in BTreeSet::from_iter(open.map(|(id, _)| *id)) {
             self.call(id).sends = 0;
@@ -424,7 +455,8 @@ impl Links {
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             let &mut Call { peer, lane, flight, held_since, .. } = self.call(id);
             let call = &self.calls[&id];
-            let is_held = held_since.is_some() || self.is_in_line(now, call);
+            let is_held =
+                held_since.is_some() || self.is_at_gateway(call) || self.is_in_line(now, call);
             // By then a member that had the call would have said something, even in a stalled cell.
             let is_overdue = call.counted.is_some_and(|it| now - it.since > HOLD + LATE);
             if is_overdue && self.load(call).is_long() && self.is_streaming(now, call) {
@@ -456,22 +488,23 @@ impl Links {
     }
 
     /// The class whose first call the window has room for.
-    fn next_class(&self) -> Option<Class> {
+    fn next_class(&self, now: Time) -> Option<Class> {
         Class::ALL
             .into_iter()
+            .filter(|_| self.marks.has_room(now))
             .find(|it| !self.held[*it as usize].is_empty() && self.window.has_room(*it))
     }
 
-    fn is_ready(&self) -> bool {
-        !self.outbox.is_empty() || self.next_class().is_some()
+    fn is_ready(&self, now: Time) -> bool {
+        !self.outbox.is_empty() || self.next_class(now).is_some()
     }
 
-    pub fn has_output(&self) -> bool {
-        self.is_ready() && self.room_bytes != Some(0)
+    pub fn has_output(&self, now: Time) -> bool {
+        self.is_ready(now) && self.room_bytes != Some(0)
     }
 
-    pub fn lacks_room(&self) -> bool {
-        self.is_ready() && self.room_bytes == Some(0)
+    pub fn lacks_room(&self, now: Time) -> bool {
+        self.is_ready(now) && self.room_bytes == Some(0)
     }
 
     pub fn poll_transmit(&mut self, now: Time) -> Option<(Peer, Message)> {
@@ -479,14 +512,21 @@ impl Links {
             return None;
         }
         while self.outbox.is_empty() {
-            let class = self.next_class()?;
+            let class = self.next_class(now)?;
             let id = self.held[class as usize].pop_front()?;
             self.release(now, id, class);
         }
         let (peer, outgoing) = self.outbox.pop_front()?;
+        let id = if let Outgoing::Call { id, .. } = outgoing { Some(id) } else { None };
         let message = Message::from(outgoing);
-        let bytes = || borsh::object_length(&message).unwrap_or(0);
-        self.room_bytes = self.room_bytes.map(|room| room.saturating_sub(bytes()));
+        if let Some(room) = &mut self.room_bytes {
+            let bytes = borsh::object_length(&message).unwrap_or(0);
+            *room = room.saturating_sub(bytes);
+            let number = self.marks.send(now, id, bytes);
+            if let Some(call) = id.and_then(|id| self.calls.get_mut(&id)) {
+                call.number = number;
+            }
+        }
         self.moved_at = now;
         Some((peer, message))
     }

@@ -141,7 +141,7 @@ impl Client {
         let prefix = router.routes.likely_zone(position_of(&address));
         if !router.searches.contains_key(&prefix) {
             let most = if self.is_strained() { 1 } else { MAX_REFRESHES };
-            let is_crowded = router.lately_refreshed.len() >= most;
+            let is_crowded = router.lately_refreshed.len() >= most || self.is_queued();
             if router.routes.frozen || is_crowded || !router.lately_refreshed.insert(prefix) {
                 return None;
             }
@@ -223,7 +223,11 @@ impl<'a> Search<'a> {
             let timeout = if client.is_strained() { LONGEST_TIMEOUT } else { timeout };
             let timeout =
                 if wave + 1 == waves.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
-            if let Some(zone) = client.timeout(timeout, self.listen()).await {
+            let mut found = client.timeout(timeout, self.listen()).await;
+            while found.is_none() && client.is_queued() {
+                found = client.timeout(LONGEST_TIMEOUT, self.listen()).await;
+            }
+            if let Some(zone) = found {
                 client.regain_bearings();
                 return client.routes().install(zone);
             }

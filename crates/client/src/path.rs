@@ -64,7 +64,25 @@ impl Client {
     /// The path is a stream that takes about so many bytes now, or with `None` one that drops what it cannot carry.
     /// Requests wait for room, and are timed only from when they leave. Otherwise the stream would fill with repeats.
     pub fn set_room(&self, bytes: Option<usize>) {
-        self.links().room_bytes = bytes;
+        let mut links = self.links();
+        if std::mem::replace(&mut links.room_bytes, bytes).is_some() && bytes.is_none() {
+            links.marks.restart();
+        }
+    }
+
+    /// The mark to send to the gateway after the messages so far, if one is due.
+    pub fn take_mark(&self) -> Option<u64> {
+        self.links().marks.take(self.now())
+    }
+
+    /// The gateway has returned a mark. It is false if that is no new one, by which it says that more are in line.
+    pub fn pass_mark(&self, mark: u64) -> bool {
+        self.links().pass_mark(self.now(), mark)
+    }
+
+    /// Whether requests stand in a gateway's queue, so that silence says nothing about the nodes.
+    pub(crate) fn is_queued(&self) -> bool {
+        self.links().marks.is_queued(self.now())
     }
 
     /// How long reads have lately taken. Zero before the first.
@@ -98,7 +116,7 @@ impl Client {
 
     /// Whether requests wait for more.
     pub fn lacks_room(&self) -> bool {
-        self.links().lacks_room()
+        self.links().lacks_room(self.now())
     }
 
     /// Ends at the next [`Self::change_path`].

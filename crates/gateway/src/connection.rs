@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
@@ -20,7 +20,8 @@ use crate::bucket::Bucket;
 use crate::destinations::Destinations;
 use crate::door::Visitor;
 use crate::limits::{
-    CONNECTION_QUEUE_BYTES, LONGEST_SILENCE, LONGEST_WAIT, MESSAGE_COST_BYTES, TURN_BYTES,
+    CONNECTION_QUEUE_BYTES, LONGEST_PATIENT_WAIT, LONGEST_SILENCE, LONGEST_WAIT, MARK_COST_BYTES,
+    MESSAGE_COST_BYTES, TELL_AFTER, TURN_BYTES,
 };
 
 /// Asked of the kernel for what a wallet has sent and the gateway has not read. A flood waits at its sender.
@@ -69,6 +70,13 @@ pub(crate) struct Connection {
     replies: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
     socket: WebSocket<Metered<TcpStream>>,
     udp: UdpSocket,
+    /// The last mark that it has sent. A wallet that sends marks repeats nothing that waits here.
+    mark: Option<u64>,
+    is_mark_due: bool,
+    /// Whether it has heard that it is in line, since its last turn.
+    is_told: bool,
+    /// Whether its socket has refused the last replies.
+    is_blocked: bool,
 }
 
 /// A port for one wallet. Replies name no recipient, and members trust the node's own port.
@@ -115,13 +123,17 @@ impl Connection {
             replies: VecDeque::new(),
             socket,
             udp,
+            mark: None,
+            is_mark_due: false,
+            is_told: false,
+            is_blocked: false,
         })
     }
 
     /// Passes one turn's datagrams to members. Returns what that counts for, whatever they were.
     ///
-    /// A turn that comes late drops all that has waited. Most of that is repeats, and an overloaded
-    /// gateway would otherwise forward nothing else.
+    /// Unless the wallet is patient, a turn that comes late drops all that has waited. Most of that is repeats,
+    /// and an overloaded gateway would otherwise forward nothing else.
     pub fn forward(
         &mut self,
         now: Instant,
@@ -131,6 +143,7 @@ impl Connection {
         let is_late = self.is_late(now);
         let turn_bytes = if is_late { 2 * UNREAD_BYTES } else { TURN_BYTES };
         (self.socket.get_mut().allowance_bytes, self.in_line_since) = (turn_bytes, None);
+        self.is_told = false;
         let mut cost = 0;
         let rest = loop {
             match self.socket.read() {
@@ -143,6 +156,13 @@ impl Connection {
                         match (!is_late).then(|| self.udp.send_to(datagram, to)) {
                             Some(Ok(sent)) => status.forwarded_bytes += sent as u64,
                             _ => status.dropped_datagrams += 1,
+                        }
+                    }
+                    Ok(Frame::Mark(mark)) => {
+                        self.mark = Some(mark);
+                        // The first is charged when it is returned.
+                        if !std::mem::replace(&mut self.is_mark_due, true) {
+                            continue;
                         }
                     }
                     _ => break self.close(),
@@ -166,7 +186,19 @@ impl Connection {
     }
 
     pub fn is_late(&self, now: Instant) -> bool {
-        self.in_line_since.is_some_and(|since| now - since > LONGEST_WAIT)
+        !self.is_patient() && self.has_waited(now, LONGEST_WAIT)
+    }
+
+    pub fn has_waited(&self, now: Instant, time: Duration) -> bool {
+        self.in_line_since.is_some_and(|since| now - since > time)
+    }
+
+    pub fn is_patient(&self) -> bool {
+        self.mark.is_some()
+    }
+
+    pub fn is_mark_due(&self) -> bool {
+        self.is_mark_due
     }
 
     /// Says what was wrong, or answers the wallet's own close, and waits for nothing.
@@ -211,6 +243,13 @@ impl Connection {
     pub fn deliver(&mut self, now: Instant, status: &mut Status) -> (usize, Rest) {
         self.expire(now, status);
         let (mut outcome, before) = (self.socket.flush(), self.queued_bytes);
+        let mut mark_bytes = 0;
+        if outcome.is_ok()
+            && let Some(mark) = self.mark.filter(|_| std::mem::take(&mut self.is_mark_due))
+        {
+            let frame = Frame::Mark(mark).encode();
+            (mark_bytes, outcome) = (MARK_COST_BYTES, self.socket.write(Message::binary(frame)));
+        }
         while outcome.is_ok()
             && before - self.queued_bytes < TURN_BYTES
             && let Some((_, from, datagram)) = self.replies.pop_front()
@@ -219,22 +258,29 @@ impl Connection {
             status.returned_bytes += datagram.len() as u64;
             outcome = self.socket.write(Message::binary(Frame::Datagram(from, &datagram).encode()));
         }
-        let rest = match outcome.and_then(|()| self.socket.flush()) {
+        let outcome = outcome.and_then(|()| self.socket.flush());
+        self.is_blocked = outcome.is_err();
+        let rest = match outcome {
             Ok(()) if !self.replies.is_empty() => Rest::More,
             Err(error) if !would_block(&error) => Rest::Closed,
             _ => Rest::Nothing,
         };
-        (before - self.queued_bytes, rest)
+        (mark_bytes + before - self.queued_bytes, rest)
     }
 
     pub fn sweep(&mut self, now: Instant, status: &mut Status) -> Rest {
         self.expire(now, status);
         self.replies.shrink_to_fit();
+        if self.is_patient() && !self.is_told && self.has_waited(now, TELL_AFTER) {
+            (self.is_told, self.is_mark_due) = (true, true);
+        }
         if now - self.used_at < LONGEST_SILENCE { Rest::Nothing } else { Rest::Closed }
     }
 
     fn expire(&mut self, now: Instant, status: &mut Status) {
-        while let Some((.., datagram)) = self.replies.pop_front_if(|it| now - it.0 > LONGEST_WAIT) {
+        let is_kept = self.is_patient() && !self.is_blocked;
+        let longest = if is_kept { LONGEST_PATIENT_WAIT } else { LONGEST_WAIT };
+        while let Some((.., datagram)) = self.replies.pop_front_if(|it| now - it.0 > longest) {
             self.queued_bytes -= datagram.len() + MESSAGE_COST_BYTES;
             status.dropped_datagrams += 1;
         }

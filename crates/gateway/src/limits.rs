@@ -17,6 +17,8 @@ pub const SUBNET_PARTS: u64 = 2;
 pub const CONNECTION_PARTS: u64 = 4;
 /// What each message counts beside its bytes, for its headers and its system calls.
 pub const MESSAGE_COST_BYTES: usize = 128;
+/// What a returned mark counts. It often shares its packet with replies.
+pub const MARK_COST_BYTES: usize = 64;
 /// Replies count although nobody can hold them back, so an allowance can be overdrawn, by this long.
 pub const LONGEST_DEBT: Duration = Duration::from_secs(60);
 /// What a connection moves in one turn: about one request to a group.
@@ -24,6 +26,11 @@ pub const TURN_BYTES: usize = 8 * 1024;
 
 /// A datagram that has waited this long is dropped, since its wallet is about to ask again.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// A *patient* wallet sends marks, and does not ask again. Its requests are never dropped, and its replies after
+/// this long, as long as it reads them.
+pub const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(15);
+/// It hears within a second after this that it is still in line, or it would soon dial again.
+pub const TELL_AFTER: Duration = Duration::from_millis(1500);
 /// The replies that wait for one wallet: a group's largest.
 pub const CONNECTION_QUEUE_BYTES: usize = 1 << 20;
 /// Those that wait for all. A subnet may hold only as much as is left free.

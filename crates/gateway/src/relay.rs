@@ -18,8 +18,8 @@ use crate::connection::{Connection, Id, Rest, open_port};
 use crate::destinations::Destinations;
 use crate::door::{NO_ADDRESS, Refusal, Visitor};
 use crate::limits::{
-    CONNECTION_PARTS, QUEUE_BYTES, SUBNET_ARRIVAL_BURST, SUBNET_ARRIVALS_PER_S, SUBNET_CONNECTIONS,
-    SUBNET_PARTS, SUBNETS,
+    CONNECTION_PARTS, LONGEST_WAIT, QUEUE_BYTES, SUBNET_ARRIVAL_BURST, SUBNET_ARRIVALS_PER_S,
+    SUBNET_CONNECTIONS, SUBNET_PARTS, SUBNETS,
 };
 use crate::turns::Turns;
 
@@ -59,7 +59,10 @@ pub(crate) struct Relay {
     queued_bytes: usize,
     connections: HashMap<Id, Connection>,
     accounts: HashMap<Subnet, Account>,
-    to_forward: Turns,
+    /// Of impatient wallets, and of patient ones. In one line, every turn of the first would be late.
+    to_forward: [Turns; 2],
+    /// Which of them has had the last turn.
+    last_line: usize,
     to_collect: Turns,
     to_deliver: Turns,
     /// Since requests last had a turn.
@@ -81,7 +84,8 @@ impl Relay {
             queued_bytes: 0,
             connections: HashMap::new(),
             accounts: HashMap::new(),
-            to_forward: Turns::default(),
+            to_forward: Default::default(),
+            last_line: 0,
             to_collect: Turns::default(),
             to_deliver: Turns::default(),
             delivered_bytes: 0,
@@ -176,7 +180,11 @@ impl Relay {
         if event.token() == id.udp() {
             return self.to_collect.push(subnet, id);
         }
-        if event.is_readable() || event.is_error() {
+        let has_waited = self.connections[&id].has_waited(now, LONGEST_WAIT);
+        if event.is_read_closed() && has_waited {
+            // Nobody would hear the replies.
+            return self.close(now, id);
+        } else if event.is_readable() || event.is_error() {
             self.line_up(now, id);
         }
         if event.is_writable() {
@@ -187,14 +195,14 @@ impl Relay {
     fn line_up(&mut self, now: Instant, id: Id) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.in_line_since.get_or_insert(now);
-            self.to_forward.push(connection.subnet, id);
+            self.to_forward[usize::from(connection.is_patient())].push(connection.subnet, id);
         }
     }
 
     /// Gives one round of turns.
     pub fn advance(&mut self, now: Instant) {
         if self.pause_ends.take_if(|end| *end <= now).is_some() {
-            self.to_forward.wake();
+            self.to_forward.iter_mut().for_each(Turns::wake);
             for id in std::mem::take(&mut self.resting) {
                 self.line_up(now, id);
             }
@@ -217,8 +225,8 @@ impl Relay {
 
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
         let waits = |turns: &Turns| turns.next_subnet().is_some();
-        let may_move =
-            !self.bytes.is_spent(now) && (waits(&self.to_forward) || waits(&self.to_deliver));
+        let may_move = !self.bytes.is_spent(now)
+            && (self.to_forward.iter().any(waits) || waits(&self.to_deliver));
         if may_move || waits(&self.to_collect) { Some(now) } else { self.pause_ends }
     }
 
@@ -228,12 +236,16 @@ impl Relay {
     }
 
     fn forward(&mut self, now: Instant) {
-        let Some(subnet) = self.to_forward.next_subnet() else { return };
+        let first = |line: usize| Some((line, self.to_forward[line].next_subnet()?));
+        let Some((line, subnet)) = first(1 - self.last_line).or_else(|| first(self.last_line))
+        else {
+            return;
+        };
         if self.accounts.get(&subnet).is_some_and(|account| account.bytes.is_spent(now)) {
-            self.to_forward.rest();
+            self.to_forward[line].rest();
             return self.pause(now);
         }
-        let Some(id) = self.to_forward.pop() else { return };
+        let Some(id) = self.to_forward[line].pop() else { return };
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_late = connection.is_late(now);
         if connection.bytes.is_spent(now) {
@@ -249,10 +261,18 @@ impl Relay {
         } else {
             self.bytes.charge(now, cost);
             self.charge(now, subnet, id, cost);
-            self.delivered_bytes = 0;
+            (self.delivered_bytes, self.last_line) = (0, line);
         }
+        self.return_mark(id);
         if more.is_some() {
             self.line_up(now, id);
+        }
+    }
+
+    /// It goes in line with the replies, so the wallet does not expect those any sooner.
+    fn return_mark(&mut self, id: Id) {
+        if let Some(connection) = self.connections.get(&id).filter(|it| it.is_mark_due()) {
+            self.to_deliver.push(connection.subnet, id);
         }
     }
 
@@ -311,6 +331,7 @@ impl Relay {
     pub fn sweep(&mut self, now: Instant) {
         for id in Vec::from_iter(self.connections.keys().copied()) {
             self.turn(now, id, |connection, _, _, status| (0, connection.sweep(now, status)));
+            self.return_mark(id);
         }
         self.accounts.retain(|_, it| {
             !(it.connections.is_empty() && it.arrivals.is_full(now) && it.bytes.is_full(now))

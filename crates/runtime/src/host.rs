@@ -168,11 +168,13 @@ impl Driver {
         host.client().set_room(self.socket.tunnels.room_bytes());
         // Ahead of the turn's own, so that a refusal is known before the turn waits.
         self.transmit(&mut Piloted { host, pilot: &mut pilot });
+        self.socket.tunnels.flush(&host.client());
         self.socket.tunnels.awaits_room = host.client().lacks_room();
         if self.statistics().send_failures > 0 && self.statistics().datagrams_sent == 0 {
             pilot.udp_refused(now());
         }
         let outcome = work(self, &mut Piloted { host, pilot: &mut pilot });
+        self.socket.tunnels.flush(&host.client());
         let waker = self.waker();
         self.socket.tunnels.follow(&mut pilot, &host.client(), &waker);
         self.pilot = Some(pilot);

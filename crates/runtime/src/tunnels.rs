@@ -27,6 +27,8 @@ pub(crate) struct Tunnels {
     /// Bytes may wait above the kernel, where no poll sees them.
     pub has_unread: bool,
     has_unsent: bool,
+    /// Those that it has returned in this turn.
+    marks: Vec<u64>,
     /// The host has more to send.
     pub awaits_room: bool,
 }
@@ -34,6 +36,7 @@ pub(crate) struct Tunnels {
 impl Tunnels {
     /// Tells the pilot what has happened and the `client` why, and does what the pilot asks.
     pub fn follow(&mut self, pilot: &mut Pilot, client: &Client, waker: &Waker) {
+        self.marks.drain(..).for_each(|mark| pilot.marked(now(), client, mark));
         self.ended.take().into_iter().for_each(|line| pilot.closed(now(), line));
         for (line, dial) in &mut self.dials {
             match dial.outcome() {
@@ -88,11 +91,11 @@ impl Tunnels {
         let error = loop {
             match socket.read() {
                 // Other frames are left to later releases.
-                Ok(Message::Binary(bytes)) => {
-                    if let Ok(Frame::Datagram(source, datagram)) = Frame::decode(&bytes) {
-                        take(source, datagram);
-                    }
-                }
+                Ok(Message::Binary(bytes)) => match Frame::decode(&bytes) {
+                    Ok(Frame::Datagram(source, datagram)) => take(source, datagram),
+                    Ok(Frame::Mark(mark)) => self.marks.push(mark),
+                    _ => {}
+                },
                 Ok(Message::Close(_)) => break Error::ConnectionClosed,
                 Ok(_) => {}
                 Err(error) => break error,
@@ -118,9 +121,16 @@ impl Tunnels {
         true
     }
 
-    pub fn flush(&mut self) {
+    /// Ends a batch with the `client`'s mark.
+    pub fn flush(&mut self, client: &Client) {
+        let Some((_, Tunnel { socket, .. })) = &mut self.open else { return };
+        if let Some(mark) = client.take_mark() {
+            // The flush meets the same error. Room is kept, so the buffer is never too full for it.
+            drop(socket.write(Message::binary(Frame::Mark(mark).encode())));
+            self.has_unsent = true;
+        }
         if std::mem::take(&mut self.has_unsent)
-            && let Some(Err(error)) = self.open.as_mut().map(|(_, tunnel)| tunnel.socket.flush())
+            && let Err(error) = socket.flush()
         {
             self.has_unsent = true;
             self.end_unless_blocked(&error);

@@ -103,7 +103,6 @@ impl Wire {
     }
 
     pub fn flush(&mut self, statistics: &mut Statistics) {
-        self.tunnels.flush();
         self.udp.iter_mut().for_each(|udp| udp.flush(statistics));
     }
 }

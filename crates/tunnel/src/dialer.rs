@@ -16,6 +16,8 @@ const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(8);
 /// Failures further apart than this do not add up.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
+/// How long a gateway that has requests in line is not dialled again. They would lose their place.
+const IN_LINE_REST: Duration = Duration::from_secs(20);
 
 /// Names one WebSocket. No name is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,11 +88,24 @@ impl Dialer {
         })
     }
 
+    fn current_gateway(&mut self) -> Option<&mut Gateway> {
+        let current = self.current.as_ref()?;
+        self.gateways.iter_mut().find(|it| it.url == current.url)
+    }
+
     pub fn doubt_current(&mut self, now: Time) {
-        let current = self.current.as_ref().map(|dial| &dial.url);
-        if let Some(gateway) = self.gateways.iter_mut().find(|it| Some(&it.url) == current) {
-            gateway.is_doubted_until = now + FAILURE_MEMORY;
-        }
+        self.current_gateway()
+            .into_iter()
+            .for_each(|it| it.is_doubted_until = now + FAILURE_MEMORY);
+    }
+
+    pub fn rest_current(&mut self, now: Time) {
+        self.current_gateway().into_iter().for_each(|it| it.rests_until = now + IN_LINE_REST);
+    }
+
+    /// Whether every gateway rests, and none is being dialled.
+    pub fn has_no_choice(&self, now: Time) -> bool {
+        self.dials.is_empty() && self.gateways.iter().all(|it| it.rests_until > now)
     }
 
     /// Goes on with the search.

@@ -5,8 +5,11 @@
 //! 1 | IPv6 address (16) | port (2, little-endian) | datagram
 //! 2 | a welcome, in borsh
 //! ```
+//!
+//! A mark has the form of a datagram of 8 bytes for `0.0.0.0:0`, which a gateway of 0.7.0 drops. It would close the
+//! connection on a new kind.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::NetworkId;
@@ -19,6 +22,7 @@ pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1 + 16 + 2 + DATAGRAM_BYTES;
 /// The longest that a gateway sends. It holds four addresses for each seed of the largest group.
 pub const MAX_FRAME_BYTES: usize = 8 * 1024;
 const WELCOME: u8 = 2;
+const NOBODY: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 const _: () = assert!(MAX_DATAGRAM_FRAME_BYTES <= MAX_FRAME_BYTES);
 
@@ -38,6 +42,8 @@ pub enum Frame<'a> {
     Datagram(SocketAddr, &'a [u8]),
     /// The gateway has taken the connection.
     Welcome(Welcome),
+    /// A number of the wallet's, which the gateway returns once it has forwarded all that came before.
+    Mark(u64),
 }
 
 /// Why bytes are not a [`Frame`].
@@ -54,6 +60,9 @@ impl<'a> Frame<'a> {
             return welcome.map(Self::Welcome).ok_or(FrameError);
         }
         let address = SocketAddr::deserialize(&mut bytes).map_err(|_| FrameError)?;
+        if let (NOBODY, Ok(mark)) = (address, bytes.try_into()) {
+            return Ok(Self::Mark(u64::from_le_bytes(mark)));
+        }
         let fits = (1..=DATAGRAM_BYTES).contains(&bytes.len());
         fits.then_some(Self::Datagram(address, bytes)).ok_or(FrameError)
     }
@@ -65,6 +74,7 @@ impl<'a> Frame<'a> {
                 borsh::to_vec(address).map(|it| [&it, *bytes].concat())
             }
             Self::Welcome(welcome) => borsh::to_vec(&(WELCOME, welcome)),
+            Self::Mark(mark) => borsh::to_vec(&(NOBODY, mark)),
         }
         .expect("memory takes every write")
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_money::NetworkId;
 use thistle_protocol::pace::back_off;
@@ -124,6 +125,15 @@ impl Pilot {
             self.seek_from = Some(now);
         }
         self.dialer.fail(now, line);
+    }
+
+    /// The gateway that is in use has returned a `mark`.
+    pub fn marked(&mut self, now: Time, client: &Client, mark: u64) {
+        if !client.pass_mark(mark) {
+            self.dialer.rest_current(now);
+        } else if self.line().is_some() && self.dialer.has_no_choice(now) {
+            self.seek_from = None;
+        }
     }
 
     /// The system has refused to send any datagram, so UDP needs no head start.

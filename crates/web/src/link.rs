@@ -50,6 +50,8 @@ pub struct Link {
     sockets: BTreeMap<Line, u32>,
     last_socket: u32,
     unanswered: Unanswered,
+    /// Those that the gateway has returned since the last turn.
+    marks: Vec<u64>,
     /// The nodes that have spoken another wire version since any spoke this one, up to enough to believe.
     foreigners: BTreeSet<PublicKey>,
     witnesses: usize,
@@ -75,6 +77,7 @@ impl Link {
             sockets: BTreeMap::new(),
             last_socket: 0,
             unanswered: Unanswered::default(),
+            marks: Vec::new(),
             foreigners: BTreeSet::new(),
             witnesses: network.quorum().witnesses(),
             is_outdated: false,
@@ -103,8 +106,9 @@ impl Link {
         match Frame::decode(message) {
             Ok(Frame::Welcome(welcome)) => self.pilot.opened(now, line, welcome),
             Ok(Frame::Datagram(address, bytes)) => self.open(now, address, &mut bytes.to_vec()),
+            Ok(Frame::Mark(mark)) if self.pilot.line() == Some(line) => self.marks.push(mark),
             // Other frames are left to later releases.
-            Err(_) => {}
+            _ => {}
         }
     }
 
@@ -143,7 +147,8 @@ impl Link {
         let room = socket.map(|it| BUFFER_BYTES.saturating_sub(self.owner.unsent_bytes(it)));
         self.client().set_room(room.map(|room| room.min(self.unanswered.room_bytes(start))));
         self.machine().advance(start);
-        let now = self.clock.now();
+        let (now, client) = (self.clock.now(), self.client());
+        self.marks.drain(..).for_each(|mark| self.pilot.marked(now, &client, mark));
         self.transmit(now, socket);
         self.follow_pilot();
 
@@ -171,6 +176,11 @@ impl Link {
             for datagram in transmit.datagrams() {
                 self.owner.send(socket, &Frame::Datagram(transmit.address, datagram).encode());
             }
+        }
+        if let Some(socket) = socket
+            && let Some(mark) = self.client().take_mark()
+        {
+            self.owner.send(socket, &Frame::Mark(mark).encode());
         }
     }
 

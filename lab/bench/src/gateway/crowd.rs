@@ -26,6 +26,8 @@ use super::{PAYERS, PRICE, open_wallet};
 
 const ARRIVAL_GAP: Duration = Duration::from_millis(20);
 const ROUND: Duration = Duration::from_millis(5);
+/// What a wallet sends in one turn, as under a driver.
+const ROOM_BYTES: usize = 16 * 1024;
 
 /// Dropping this ends them.
 pub struct Crowd {
@@ -88,6 +90,7 @@ struct Holder {
     host: Host,
     endpoint: Endpoint,
     socket: WebSocket<TcpStream>,
+    marks: Vec<u64>,
     is_paid: bool,
 }
 
@@ -117,7 +120,7 @@ impl Holder {
             waiting.ready().await;
             ready.send(waiting.address()).is_ok()
         }));
-        Ok(Self { wallet, host, endpoint, socket, is_paid: false })
+        Ok(Self { wallet, host, endpoint, socket, marks: Vec::new(), is_paid: false })
     }
 
     fn turn(&mut self) -> Result<()> {
@@ -128,6 +131,9 @@ impl Holder {
             }
         }
         self.host.advance(now());
+        let client = self.host.client();
+        client.set_room(Some(ROOM_BYTES));
+        self.marks.drain(..).for_each(|mark| _ = client.pass_mark(mark));
         while let Some((Peer { key, address }, message)) = self.host.poll_transmit() {
             self.endpoint.send(
                 now().0,
@@ -135,21 +141,31 @@ impl Holder {
                 &message.encode(),
             )?;
         }
+        let mut frames = Vec::new();
         while let Some(transmit) = self.endpoint.poll_transmit(now().0) {
             for datagram in transmit.datagrams() {
-                match self.socket.send(Frame::Datagram(transmit.address, datagram).encode().into())
-                {
-                    Err(error) if !would_block(&error) => bail!(error),
-                    _ => {}
-                }
+                frames.push(Frame::Datagram(transmit.address, datagram).encode());
             }
+        }
+        frames.extend(client.take_mark().map(|mark| Frame::Mark(mark).encode()));
+        let written = frames.into_iter().try_for_each(|frame| self.socket.write(frame.into()));
+        match written.and_then(|()| self.socket.flush()) {
+            Err(error) if !would_block(&error) => bail!(error),
+            _ => {}
         }
         self.is_paid = self.wallet.balance().spendable == PRICE;
         Ok(())
     }
 
     fn take(&mut self, frame: &[u8]) -> Result<()> {
-        let Frame::Datagram(address, datagram) = Frame::decode(frame)? else { return Ok(()) };
+        let (address, datagram) = match Frame::decode(frame)? {
+            Frame::Datagram(address, datagram) => (address, datagram),
+            Frame::Mark(mark) => {
+                self.marks.push(mark);
+                return Ok(());
+            }
+            Frame::Welcome(_) => return Ok(()),
+        };
         let from = Peer { key: claimed_sender(datagram)?.0, address };
         let origin = Origin { address, trusted: true, asked: None };
         // A wallet only counts a datagram that it rejects.
