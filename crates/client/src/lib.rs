@@ -21,6 +21,7 @@ mod deputies;
 mod error;
 mod exchange;
 mod executor;
+mod held;
 mod helpers;
 mod host;
 mod inbox;

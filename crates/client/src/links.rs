@@ -16,13 +16,14 @@ use thistle_protocol::limits::HOLD;
 use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, RoundTrip, SLOW};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
-use crate::Stats;
+use crate::held::Held;
 use crate::lane::Lane;
 use crate::latest::Latest;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::marks::Marks;
 use crate::stalls::Belief;
 use crate::window::{Class, Flight, Load, Window};
+use crate::{Rank, Stats};
 
 /// Nodes' round trips are forgotten when there are this many.
 const MAX_ROUND_TRIPS: usize = 16_384;
@@ -115,8 +116,7 @@ pub(crate) struct Links {
     /// Large calls that were repeated and then answered, each with the time since its first send.
     echoes: HashMap<(u64, PublicKey), (Lane, Duration)>,
     outbox: VecDeque<(Peer, Outgoing)>,
-    /// The calls that wait for room, by class.
-    held: [VecDeque<u64>; Class::ALL.len()],
+    held: Held,
     pub window: Window,
     pub marks: Marks,
     /// The size that replies to each kind of request have lately had.
@@ -293,9 +293,10 @@ impl Links {
         self.streamed_at(call).is_some_and(|time| now - time < LONGEST_TIMEOUT)
     }
 
-    /// Whether short requests have waited a while for room.
+    /// Whether short requests that somebody waits for have waited a while for room.
     pub fn is_backed_up(&self, now: Time) -> bool {
-        let mut calls = self.held[Class::Short as usize].iter().filter_map(|id| self.calls.get(id));
+        let mut calls =
+            self.held.of(Rank::Awaited, Class::Short).iter().filter_map(|id| self.calls.get(id));
         let first = calls.find_map(|call| call.held_since.filter(|_| call.counted.is_none()));
         first.is_some_and(|since| now - since > SLOW)
     }
@@ -482,21 +483,17 @@ impl Links {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let lapse =
-            self.window.next_lapse().filter(|_| self.held.iter().any(|ids| !ids.is_empty()));
+        let lapse = self.window.next_lapse().filter(|_| !self.held.is_empty());
         self.timers.first().map(|(due, _)| *due).into_iter().chain(lapse).min()
     }
 
-    /// The class whose first call the window has room for.
-    fn next_class(&self, now: Time) -> Option<Class> {
-        Class::ALL
-            .into_iter()
-            .filter(|_| self.marks.has_room(now))
-            .find(|it| !self.held[*it as usize].is_empty() && self.window.has_room(*it))
+    /// Whose first call the path has room for.
+    fn next_held(&self, now: Time) -> Option<(Rank, Class)> {
+        self.held.next(|class| self.window.has_room(class)).filter(|_| self.marks.has_room(now))
     }
 
     fn is_ready(&self, now: Time) -> bool {
-        !self.outbox.is_empty() || self.next_class(now).is_some()
+        !self.outbox.is_empty() || self.next_held(now).is_some()
     }
 
     pub fn has_output(&self, now: Time) -> bool {
@@ -512,9 +509,9 @@ impl Links {
             return None;
         }
         while self.outbox.is_empty() {
-            let class = self.next_class(now)?;
-            let id = self.held[class as usize].pop_front()?;
-            self.release(now, id, class);
+            let (rank, class) = self.next_held(now)?;
+            let id = self.held.of_mut(rank, class).pop_front()?;
+            self.release(now, id, rank, class);
         }
         let (peer, outgoing) = self.outbox.pop_front()?;
         let id = if let Outgoing::Call { id, .. } = outgoing { Some(id) } else { None };
@@ -532,7 +529,7 @@ impl Links {
     }
 
     /// Sends a held call and times it from now on, unless it has been answered or forgotten meanwhile.
-    fn release(&mut self, now: Time, id: u64, class: Class) {
+    fn release(&mut self, now: Time, id: u64, rank: Rank, class: Class) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         let Some(since) = call.held_since else { return };
         if call.counted.is_none() && now - since > SLOW {
@@ -541,6 +538,7 @@ impl Links {
         (call.unserved_since, call.held_since) = (call.unserved_since(now), None);
         let waited_ms = call.waited_ms(now);
         call.flight = Some((now, waited_ms));
+        self.held.charge(rank, class, self.load(&self.calls[&id]).bytes());
         self.wait(now, id);
         self.emit(now, id, class);
     }
@@ -597,10 +595,11 @@ impl Links {
             self.window.withdraw(flight);
         }
         self.stats.retransmissions += u64::from(is_repeat);
-        let held = &mut self.held[class as usize];
-        if self.room_bytes.is_none() && held.is_empty() && self.window.has_room(class) {
+        if self.room_bytes.is_none() && !self.held.has_any(class) && self.window.has_room(class) {
             return self.emit(now, id, class);
         }
+        let rank = call.mailbox.as_ref().map_or(Rank::Upkeep, Mailbox::rank);
+        let held = self.held.of_mut(rank, class);
         // What has begun is finished before more begins.
         if silences == 1 {
             held.push_front(id)

@@ -33,7 +33,6 @@ pub(crate) struct Mailbox(Rc<RefCell<Unread>>);
 
 impl Mailbox {
     /// That of the operation.
-    #[allow(dead_code)]
     pub fn rank(&self) -> Rank {
         self.0.borrow().rank
     }

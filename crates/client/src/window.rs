@@ -29,7 +29,7 @@ const LATE_PERIODS: u32 = 2;
 /// Nodes that refuse a third of the calls for so many periods, or about 3 s, are overloaded.
 const BUSY_PERIODS: u32 = 8;
 
-/// Sends that must not shut each other out, in the order in which they get room.
+/// Sends that must not shut each other out.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
     /// It has met silence twice, so its node may well be dead.
@@ -49,7 +49,7 @@ impl Class {
 pub(crate) struct Load(pub usize, pub usize);
 
 impl Load {
-    fn bytes(self) -> usize {
+    pub fn bytes(self) -> usize {
         self.0 + self.1 + 2 * HEADER_BYTES
     }
 
