@@ -18,7 +18,7 @@ use crate::links::Links;
 use crate::lookup::Router;
 use crate::mailbox::Mailbox;
 use crate::routes::Routes;
-use crate::{Error, Report, RoutesError, Sleep, Task};
+use crate::{Error, Rank, Report, RoutesError, Sleep, Task};
 
 /// Long enough to outlast a handover or a restart, and short enough for a person to wait.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
@@ -216,7 +216,7 @@ impl Client {
         links.window.is_congested(self.now())
             || links.window.are_nodes_overloaded(self.now())
             || links.is_backed_up(self.now())
-            || links.marks.is_slow(self.now())
+            || links.is_gateway_full(self.now(), Rank::Awaited)
     }
 
     pub(crate) fn quorum(&self) -> Quorum {

@@ -164,11 +164,15 @@ impl Exchange {
         let (now, tick) = (client.now(), client.links().timeout(lane).min(LONGEST_TICK));
         let mut search = Retry::new(now, LONGEST_TICK / 2, LONGEST_SEARCH_GAP);
         search.due = now + tick;
+        let reserves = match client.spare_members(&request, &group) {
+            Some(spare) => spare,
+            None => group.members().iter().skip(first).map(|seat| seat.key).collect(),
+        };
         let mut exchange = Self {
             client: client.clone(),
             address,
             request: Rc::new(request),
-            reserves: group.members().iter().skip(first).map(|seat| seat.key).collect(),
+            reserves,
             group: Rc::new(group),
             members: Vec::new(),
             mailbox: Mailbox::default(),
@@ -391,7 +395,9 @@ impl Exchange {
                 Error::Unknown
             });
         }
-        let is_late = self.tick.fires(now) && self.may_be_stale();
+        let is_on_its_way = |it: &Member| self.client.links().is_on_its_way(it.call.id);
+        let is_held_up = self.members.iter().any(is_on_its_way);
+        let is_late = self.tick.fires(now) && self.may_be_stale() && !is_held_up;
         if is_late && !std::mem::take(&mut self.reserves).is_empty() {
             self.ask_the_rest();
             return Ok(());

@@ -4,6 +4,10 @@
 //! pages would keep a listing out for as long as it lasted.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use thistle_protocol::Time;
+use thistle_protocol::pace::{LONGEST_TIMEOUT, SLOW};
 
 use crate::rank::{Rank, UPKEEP_SHARE};
 use crate::window::Class;
@@ -33,6 +37,8 @@ pub(crate) struct Held {
     calls: [[VecDeque<u64>; CLASSES]; RANKS.len()],
     ranks: Shares<{ RANKS.len() }>,
     classes: [Shares<CLASSES>; RANKS.len()],
+    /// How long a call of each rank has lately waited, and until when that counts.
+    waits: [(Duration, Time); RANKS.len()],
 }
 
 impl Held {
@@ -60,6 +66,18 @@ impl Held {
             Some((rank, Class::ALL.into_iter().filter(ready).min_by_key(had)?))
         };
         RANKS.into_iter().filter_map(first).min_by_key(|(rank, _)| self.ranks.0[*rank as usize])
+    }
+
+    pub fn note_wait(&mut self, now: Time, rank: Rank, wait: Duration) {
+        if wait >= self.wait(now, rank) || wait > SLOW {
+            self.waits[rank as usize] = (wait, now + wait.min(LONGEST_TIMEOUT) * 2);
+        }
+    }
+
+    /// How long calls of this rank have just had to wait.
+    pub fn wait(&self, now: Time, rank: Rank) -> Duration {
+        let (wait, until) = self.waits[rank as usize];
+        if now < until { wait } else { Duration::ZERO }
     }
 
     /// Takes what such a turn has cost.

@@ -229,9 +229,9 @@ impl Links {
             return self.forget(id);
         }
         // A member that is down would keep its share of every call in the window.
-        let (counted, node) = (call.counted, (call.peer.key, call.lane));
+        let (counted, node, lane) = (call.counted, call.peer.key, call.lane);
         if let Some(flight) = counted
-            && self.by_node.get(&node).is_some_and(RoundTrip::is_silent)
+            && self.is_silent(node, lane)
         {
             self.window.withdraw(flight);
         }
@@ -299,6 +299,31 @@ impl Links {
             self.held.of(Rank::Awaited, Class::Short).iter().filter_map(|id| self.calls.get(id));
         let first = calls.find_map(|call| call.held_since.filter(|_| call.counted.is_none()));
         first.is_some_and(|since| now - since > SLOW)
+    }
+
+    /// How long calls of this rank have just had to wait for room.
+    pub fn room_wait(&self, now: Time, rank: Rank) -> Duration {
+        self.held.wait(now, rank)
+    }
+
+    /// Whether a gateway takes less than this host has to send at `rank`. Unlike a late answer, that is never the nodes' doing.
+    pub fn is_gateway_full(&self, now: Time, rank: Rank) -> bool {
+        self.room_bytes.is_some() && (self.held.wait(now, rank) > SLOW || self.marks.is_slow(now))
+    }
+
+    /// Whether the call is yet to meet its first silence, and has had to wait for a gateway or is doing so.
+    pub fn is_on_its_way(&self, id: u64) -> bool {
+        let is_slowed = |call: &Call| {
+            call.held_since.is_some() || call.first_wait.is_some() || self.is_at_gateway(call)
+        };
+        let is_first = |call: &Call| call.sends == 1 && !call.is_answered;
+        self.room_bytes.is_some()
+            && self.calls.get(&id).is_some_and(|it| is_first(it) && is_slowed(it))
+    }
+
+    /// Whether the node has left the last call of this kind unanswered.
+    pub fn is_silent(&self, node: PublicKey, lane: Lane) -> bool {
+        self.by_node.get(&(node, lane)).is_some_and(RoundTrip::is_silent)
     }
 
     /// Makes the call count as wanted from now on.
@@ -536,6 +561,7 @@ impl Links {
             call.first_wait.get_or_insert((since, now));
         }
         (call.unserved_since, call.held_since) = (call.unserved_since(now), None);
+        self.held.note_wait(now, rank, now - since);
         let waited_ms = call.waited_ms(now);
         call.flight = Some((now, waited_ms));
         self.held.charge(rank, class, self.load(&self.calls[&id]).bytes());

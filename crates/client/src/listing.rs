@@ -427,7 +427,8 @@ impl<'a, 'b, S: Sink> Listing<'a, 'b, S> {
     fn ask(&mut self) {
         let client = self.exchange.client();
         let now = client.now();
-        let claimed_until = now + client.links().timeout(Lane::Read);
+        let room_wait = client.links().room_wait(now, client.rank());
+        let claimed_until = now + room_wait * 2 + client.links().timeout(Lane::Read);
         let mut alarm: Option<Time> = None;
         for (member, cursor) in
             self.cursors.iter_mut().filter(|(_, cursor)| cursor.step == Step::Waiting)

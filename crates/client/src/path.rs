@@ -6,9 +6,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_protocol::{GatewayUrl, Peer, Time};
+use thistle_overlay::Group;
+use thistle_protocol::pace::LARGE_BYTES;
+use thistle_protocol::{GatewayUrl, Peer, Request, Time};
 
 use crate::Client;
+use crate::lane::Lane;
 use crate::sync::Notify;
 
 /// A slow link serves one node after another, so more than could be liars need only have got on this lately.
@@ -83,6 +86,19 @@ impl Client {
     /// Whether requests stand in a gateway's queue, so that silence says nothing about the nodes.
     pub(crate) fn is_queued(&self) -> bool {
         self.links().marks.is_queued(self.now())
+    }
+
+    /// The members that a long write leaves out at first, if a gateway is full. They copy it from the others, whose links are wide.
+    pub(crate) fn spare_members(&self, request: &Request, group: &Group) -> Option<Vec<PublicKey>> {
+        let (links, lane) = (self.links(), Lane::of(request));
+        let is_worth_it = lane == Lane::Store
+            && links.is_gateway_full(self.now(), self.rank())
+            && borsh::object_length(request).is_ok_and(|bytes| bytes >= LARGE_BYTES);
+        is_worth_it.then(|| {
+            let mut keys = Vec::from_iter(group.members().iter().map(|seat| seat.key));
+            keys.sort_by_key(|key| links.is_silent(*key, lane));
+            keys.split_off(keys.len().min(self.quorum().majority()))
+        })
     }
 
     /// How long reads have lately taken. Zero before the first.
