@@ -113,6 +113,16 @@ impl Wallet {
         self.0.send(Message::binary(Frame::Datagram(to, datagram).encode())).unwrap();
     }
 
+    fn mark(&mut self, mark: u64) {
+        self.0.send(Message::binary(Frame::Mark(mark).encode())).unwrap();
+    }
+
+    /// Returns how many messages came before it.
+    fn await_mark(&mut self, mark: u64) -> usize {
+        let mut marks = std::iter::repeat_with(|| self.0.read().unwrap().into_data());
+        marks.position(|bytes| Frame::decode(&bytes) == Ok(Frame::Mark(mark))).unwrap()
+    }
+
     fn expect(&mut self, from: SocketAddr, datagram: &[u8]) {
         let bytes = self.0.read().unwrap().into_data();
         assert_eq!(Frame::decode(&bytes), Ok(Frame::Datagram(from, datagram)));
@@ -296,6 +306,36 @@ fn an_overloaded_gateway_drops_old_requests_instead_of_falling_behind() {
     }
     rig.wait_until(|status| status.forwarded_bytes / 1000 + status.dropped_datagrams == 4000);
     assert!(rig.status().dropped_datagrams > 2000, "{:?}", rig.status());
+}
+
+#[test]
+fn an_overloaded_gateway_keeps_what_patient_wallets_send_and_get_and_still_serves_the_others() {
+    let rig = Rig::new(|settings| settings.max_mbit_per_s = 1.try_into().unwrap());
+    let (_sink, sink) = socket();
+    rig.gateway.set_members(HERE, vec![rig.address, sink]);
+    let mut wallets = Vec::from_iter((1..=100).map(|host| rig.wallet(host, None).unwrap()));
+    let ports = Vec::from_iter(wallets.iter_mut().map(|wallet| {
+        wallet.mark(0);
+        wallet.await_mark(0);
+        wallet.send(rig.address, b"here");
+        receive(&rig.member).1
+    }));
+    // Five seconds' worth of requests, and then two of replies.
+    for wallet in &mut wallets {
+        (0..6).for_each(|_| wallet.send(sink, &[0; 1000]));
+        wallet.mark(1);
+    }
+    let mut older = rig.wallet(101, None).unwrap();
+    older.send(rig.address, b"no marks");
+    assert_eq!(receive(&rig.member).0, b"no marks");
+    let told = wallets.iter_mut().map(|wallet| wallet.await_mark(1)).sum::<usize>();
+    assert!(told > 0, "nobody has heard that it is in line");
+    for port in ports.iter().chain(&ports) {
+        rig.member.send_to(&[1; 1000], port).unwrap();
+    }
+    wallets.iter_mut().for_each(|it| (0..2).for_each(|_| it.expect(rig.address, &[1; 1000])));
+    let status = rig.status();
+    assert_eq!((status.forwarded_bytes / 1000, status.dropped_datagrams), (600, 0));
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Tunnels {
     pub fn flush(&mut self, client: &Client) {
         let Some((_, Tunnel { socket, .. })) = &mut self.open else { return };
         if let Some(mark) = client.take_mark() {
-            // The flush meets the same error. Room is kept, so the buffer is never too full for it.
+            // The flush meets the same error.
             drop(socket.write(Message::binary(Frame::Mark(mark).encode())));
             self.has_unsent = true;
         }

@@ -1,6 +1,6 @@
 //! The frames, and a real host's choice of way, on a virtual clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use thistle_client::Host;
@@ -22,11 +22,13 @@ fn peer(number: u8) -> Peer {
 fn frames_have_a_fixed_form_and_others_are_refused() {
     let frame = Frame::Datagram(peer(1).address, b"x");
     assert_eq!(frame.encode(), [0, 192, 0, 2, 1, 0xe8, 0x1c, b'x']);
+    // To a gateway of 0.7.0 it is a datagram for no member.
+    assert_eq!(Frame::Mark(7).encode(), [0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0]);
     let v6 = "[2001:db8::1]:1".parse().unwrap();
     let seeds =
         vec![Peer { address: v6, ..peer(1) }; 4 * (3 * usize::from(Quorum::MAX_FAULTS) + 1)];
     let welcome = Frame::Welcome(Welcome { network: NetworkId(Hash([1; 32])), seeds });
-    for frame in [frame, Frame::Datagram(v6, &[0; DATAGRAM_BYTES]), welcome] {
+    for frame in [frame, Frame::Datagram(v6, &[0; DATAGRAM_BYTES]), welcome, Frame::Mark(7)] {
         assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
     }
     let [empty, long] =
@@ -265,4 +267,100 @@ fn requests_that_wait_for_a_slow_stream_are_not_repeated_and_only_a_still_one_is
         assert_eq!((rig.dials > 1, rig.host.stats().retransmissions), (is_left, before));
         assert!(is_left || calls.iter_mut().all(|it| it.try_take() == Some(Ok(Reply::Done))));
     }
+}
+
+/// When it is forwarded, its requests, and its mark.
+type Batch = (Time, Vec<(Peer, u64)>, Option<u64>);
+
+/// A gateway whose line takes `wait`, and which then loses the first `losses` requests.
+struct Queue {
+    wait: Duration,
+    losses: usize,
+    has_marks: bool,
+    batches: VecDeque<Batch>,
+    last_mark: u64,
+    marks: usize,
+}
+
+impl Queue {
+    fn new(rig: &mut Rig, has_marks: bool) -> Self {
+        assert!(rig.ask().is_some());
+        let (wait, losses, batches, last_mark, marks) = Default::default();
+        let mut queue = Self { wait, losses, has_marks, batches, last_mark, marks };
+        (0..100).for_each(|_| queue.step(rig));
+        queue
+    }
+
+    fn step(&mut self, rig: &mut Rig) {
+        rig.now = rig.now + STEP;
+        let (now, client) = (rig.now, rig.host.client());
+        client.set_room(Some(16 * 1024));
+        let mut machine = Piloted { host: &mut rig.host, pilot: &mut rig.pilot };
+        machine.advance(now);
+        let requests = std::iter::from_fn(|| machine.poll_transmit()).filter_map(|it| match it {
+            (to, Message::Request { id, .. }) => Some((to, id)),
+            _ => None,
+        });
+        self.batches.push_back((now + self.wait, requests.collect(), client.take_mark()));
+        while let Some((_, requests, mark)) = self.batches.pop_front_if(|it| it.0 <= now) {
+            self.marks += usize::from(mark.is_some());
+            if let Some(mark) = mark.filter(|_| self.has_marks) {
+                self.last_mark = mark;
+                machine.pilot.marked(now, &client, mark);
+            }
+            let lost = self.losses.min(requests.len());
+            self.losses -= lost;
+            for (to, id) in requests.into_iter().skip(lost) {
+                machine.handle(
+                    now,
+                    to,
+                    Message::Reply { id, group: GroupId::NONE, body: Reply::Done },
+                );
+            }
+        }
+        let is_told = |it: &Batch| it.2.is_some() && it.0 + STEP * 200 == now + self.wait;
+        if self.has_marks && self.batches.iter().any(is_told) {
+            machine.pilot.marked(now, &client, self.last_mark);
+        }
+        while let Some(action) = rig.pilot.poll_action() {
+            rig.dials += usize::from(matches!(action, Action::Dial(..)));
+        }
+    }
+
+    /// Asks all 7 nodes, and gives the repeats and the dials of the next 30 s.
+    fn ask(&mut self, rig: &mut Rig) -> (u64, usize) {
+        let client = rig.host.client().with_patience(Duration::from_secs(600));
+        let (repeats, dials) = (rig.host.stats().retransmissions, rig.dials);
+        let mut calls = Vec::from_iter((0..7).map(|number| {
+            let caller = client.clone();
+            client.spawn(async move { caller.call(peer(number), Request::Payout).await })
+        }));
+        (0..3000).for_each(|_| self.step(rig));
+        assert!(calls.iter_mut().all(|it| it.try_take() == Some(Ok(Reply::Done))));
+        (rig.host.stats().retransmissions - repeats, rig.dials - dials)
+    }
+}
+
+#[test]
+fn requests_in_a_gateways_line_are_not_repeated_and_keep_their_place() {
+    for (has_marks, losses) in [(true, 0), (true, 2), (false, 0)] {
+        let mut rig = Rig::new(None, &[WORKS], 0);
+        let mut queue = Queue::new(&mut rig, has_marks);
+        (queue.wait, queue.losses) = (Duration::from_secs(8), losses);
+        let (repeats, dials) = queue.ask(&mut rig);
+        if has_marks {
+            assert_eq!((repeats, dials), (losses as u64, 0));
+        } else {
+            assert!(repeats > 21 && dials > 0, "the control sent only {repeats} repeats");
+            assert_eq!(queue.marks, 1, "an older gateway gets one mark");
+        }
+    }
+}
+
+#[test]
+fn a_wallet_that_waits_in_one_gateways_line_tries_another() {
+    let mut rig = Rig::new(None, &[WORKS; 2], 0);
+    let mut queue = Queue::new(&mut rig, true);
+    queue.wait = Duration::from_secs(8);
+    assert!(queue.ask(&mut rig).1 > 0);
 }

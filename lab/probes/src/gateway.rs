@@ -97,7 +97,8 @@ pub fn feed(input: &[u8]) -> bool {
 pub fn examples() -> Vec<Vec<u8>> {
     let welcome = Frame::Welcome(Welcome { network: network().id(), seeds: network().seeds });
     let datagrams = [HERE, [1; 16].into()].map(|ip| Frame::Datagram((ip, 1).into(), &[7; 70]));
-    let frames = datagrams.into_iter().chain([welcome]).map(|it| (FRAME, it.encode()));
+    let frames =
+        datagrams.into_iter().chain([welcome, Frame::Mark(7)]).map(|it| (FRAME, it.encode()));
     let (binary, unfinished, ping, last, close) = (0x82, 0x02, 0x89, 0x80, 0x88);
     let talk = [binary, unfinished, ping, last, close].map(|it| [it, 1, 7, 7, 7, 7, 7, 7, 7, 7]);
     let calls =

@@ -18,8 +18,7 @@ fn every_wallet_that_a_gateway_holds_is_paid() {
 }
 
 #[test]
-#[ignore = "it takes five minutes"]
-#[should_panic(expected = "some still wait")] // Known bug: payday-overloads-a-gateway
+#[ignore = "it takes three minutes"]
 fn a_full_gateway_at_its_default_rate_gets_a_payment_to_each_wallet_in_two_minutes() {
     assert_eq!(report("--payments 20")["wallets_paid"], 5000, "some still wait");
 }

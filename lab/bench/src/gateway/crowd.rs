@@ -32,15 +32,21 @@ const ROOM_BYTES: usize = 16 * 1024;
 /// Dropping this ends them.
 pub struct Crowd {
     pub addresses: Vec<WalletAddress>,
-    paid: Arc<AtomicUsize>,
+    counts: Arc<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    paid: AtomicUsize,
+    payments: AtomicUsize,
 }
 
 impl Crowd {
     /// Returns once a majority watches each one's inbox.
     pub fn gather(network: &Network, gateway: SocketAddr, count: u16) -> Result<Self> {
         thistle_program::open_files::raise_limit(u64::from(count) + 1024)?;
-        let ((sender, ready), paid) = (mpsc::channel(), Arc::default());
-        let (network, counter) = (network.clone(), Arc::clone(&paid));
+        let ((sender, ready), counts) = (mpsc::channel(), Arc::default());
+        let (network, counter) = (network.clone(), Arc::clone(&counts));
         std::thread::spawn(move || {
             let join = |number| Holder::join(&network, gateway, number, sender.clone());
             drive(count, join, &counter)
@@ -51,19 +57,24 @@ impl Crowd {
             addresses: addresses
                 .collect::<Result<_, _>>()
                 .context("a wallet did not get online")?,
-            paid,
+            counts,
         })
     }
 
     /// How many can spend exactly one payment.
     pub fn paid(&self) -> usize {
-        self.paid.load(Ordering::Relaxed)
+        self.counts.paid.load(Ordering::Relaxed)
+    }
+
+    /// How many payments they can spend, beyond each one's first.
+    pub fn payments(&self) -> usize {
+        self.counts.payments.load(Ordering::Relaxed)
     }
 }
 
-fn drive(count: u16, join: impl Fn(u16) -> Result<Holder>, paid: &Arc<AtomicUsize>) -> Result<()> {
+fn drive(count: u16, join: impl Fn(u16) -> Result<Holder>, counts: &Arc<Counts>) -> Result<()> {
     let (start, mut holders) = (now(), Vec::<Holder>::new());
-    while Arc::strong_count(paid) > 1 {
+    while Arc::strong_count(counts) > 1 {
         let due = ((now() - start).div_duration_f64(ARRIVAL_GAP) as u16).min(count);
         for number in holders.len() as u16..due {
             holders.push(join(number)?);
@@ -80,7 +91,10 @@ fn drive(count: u16, join: impl Fn(u16) -> Result<Holder>, paid: &Arc<AtomicUsiz
                 holder.turn().context("a wallet lost its connection")?;
             }
         }
-        paid.store(holders.iter().filter(|holder| holder.is_paid).count(), Ordering::Relaxed);
+        let later = holders.iter().map(|it| (it.spendable / PRICE.0).saturating_sub(1) as usize);
+        counts.payments.store(later.sum(), Ordering::Relaxed);
+        let paid = holders.iter().filter(|holder| holder.spendable == PRICE.0);
+        counts.paid.store(paid.count(), Ordering::Relaxed);
     }
     Ok(())
 }
@@ -91,7 +105,7 @@ struct Holder {
     endpoint: Endpoint,
     socket: WebSocket<TcpStream>,
     marks: Vec<u64>,
-    is_paid: bool,
+    spendable: u64,
 }
 
 impl Holder {
@@ -120,7 +134,7 @@ impl Holder {
             waiting.ready().await;
             ready.send(waiting.address()).is_ok()
         }));
-        Ok(Self { wallet, host, endpoint, socket, marks: Vec::new(), is_paid: false })
+        Ok(Self { wallet, host, endpoint, socket, marks: Vec::new(), spendable: 0 })
     }
 
     fn turn(&mut self) -> Result<()> {
@@ -153,7 +167,7 @@ impl Holder {
             Err(error) if !would_block(&error) => bail!(error),
             _ => {}
         }
-        self.is_paid = self.wallet.balance().spendable == PRICE;
+        self.spendable = self.wallet.balance().spendable.0;
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! What a gateway adds to a payment, and whether one holds thousands of wallets.
 
 mod crowd;
+mod rush;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -20,6 +21,7 @@ use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Payee, Payment, Recipient, Seed, Wallet};
 
 use self::crowd::Crowd;
+pub use self::rush::Rush;
 use crate::real::{Bank, genesis_output};
 use crate::window::rounded;
 
@@ -27,8 +29,8 @@ const PRICE: Amount = Amount(1000);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Between one pair's payments, so that each finds the wallets at rest.
 const PAUSE: Duration = Duration::from_millis(500);
-/// Three ways, timed twice. Genesis funds each one's payer, and then the bank.
-const PAYERS: u32 = 6;
+/// Three ways, timed up to three times. Genesis funds each one's payer, and then the bank.
+const PAYERS: u32 = 9;
 const RECIPIENTS_PER_PAYMENT: usize = 100;
 
 /// The arguments of `gateway`.
@@ -52,6 +54,9 @@ pub struct Args {
     /// The gateway's `max_mbit_per_s`, if not its default.
     #[arg(long)]
     mbit_per_s: Option<NonZeroU16>,
+    /// At the very end, pays the wallets in turn for a minute, so many times a second.
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
+    rush_per_s: Option<u16>,
 }
 
 /// What `gateway` prints.
@@ -69,6 +74,8 @@ pub struct Report {
     pub payday_s: f64,
     /// What the gateway forwarded meanwhile.
     pub payday_bytes: u64,
+    /// What `--rush-per-s` showed.
+    pub rush: Option<Rush>,
     /// What the gateway forwarded during `crowded`, both ways together.
     pub crowded_mbit_per_s: f64,
     /// The gateway's status at the end.
@@ -118,7 +125,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let crowd = Crowd::gather(&network, address, args.wallets)?;
     let bytes = || status().map(|it| it.forwarded_bytes + it.returned_bytes);
     let (start, bytes_before) = (Instant::now(), bytes()?);
-    let crowded = time_ways(args, &fleet, &network, PAYERS / 2)?;
+    let crowded = time_ways(args, &fleet, &network, 3)?;
     let bits_per_s = 8.0 * (bytes()? - bytes_before) as f64 / start.elapsed().as_secs_f64();
     let mut bank = Bank::open(&fleet, PAYERS)?;
     let (start, bytes_before) = (Instant::now(), bytes()?);
@@ -126,13 +133,19 @@ pub fn run(args: &Args) -> Result<Report> {
     let unpaid = || usize::from(args.wallets) - crowd.paid();
     // Those that are left count as violations.
     let _ = fleet.wait_until(2 * PATIENCE, "every wallet is paid", |_| unpaid() == 0);
+    let (wallets_paid, unpaid) = (crowd.paid(), unpaid());
+    let (payday, payday_bytes) = (start.elapsed(), bytes()? - bytes_before);
+    let after = || time_ways(args, &fleet, &network, 6);
+    let rush = |per_s: u16| rush::run(&fleet, (&mut bank, &crowd), per_s.into(), after);
+    let rush = args.rush_per_s.filter(|_| unpaid == 0 && args.wallets > 0).map(rush).transpose()?;
     Ok(Report {
-        violations: unpaid() + fleet.crashes().len(),
+        violations: unpaid + rush.as_ref().map_or(0, |it| it.unseen) + fleet.crashes().len(),
         alone,
         crowded,
-        wallets_paid: crowd.paid(),
-        payday_s: rounded(start.elapsed().as_secs_f64()),
-        payday_bytes: bytes()? - bytes_before,
+        wallets_paid,
+        payday_s: rounded(payday.as_secs_f64()),
+        payday_bytes,
+        rush,
         crowded_mbit_per_s: rounded(bits_per_s / 1e6),
         gateway: status()?,
         node_rss_mib_max: [rss_mib, fleet.usage()?.rss_mib_max],
