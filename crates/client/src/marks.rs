@@ -25,6 +25,7 @@ struct Sent {
 pub(crate) struct Marks {
     last: u64,
     marked: Option<u64>,
+    returned: Option<u64>,
     /// The quickest return of a mark. Nothing is followed before the first, since older gateways return none.
     quickest: Option<Duration>,
     first_marked_at: Time,
@@ -72,12 +73,16 @@ impl Marks {
     /// or `None` if the gateway only says that messages are still in line.
     pub fn pass(&mut self, now: Time, mark: u64) -> Option<Vec<(u64, u64, Time)>> {
         let (passed, mark) = (self.passed(), mark.min(self.marked?));
+        if self.returned >= Some(mark) {
+            return None;
+        }
+        self.returned = Some(mark);
         let Some(mut quickest) = self.quickest else {
             self.quickest = Some(now - self.first_marked_at);
             return Some(Vec::new());
         };
         let mut delayed = Vec::new();
-        let count = mark.checked_sub(passed).filter(|count| *count > 0)?;
+        let count = mark.saturating_sub(passed);
         for (number, sent) in (passed + 1..).zip(self.waiting.drain(..count as usize)) {
             let took = now - sent.at;
             (quickest, self.waiting_bytes) = (quickest.min(took), self.waiting_bytes - sent.bytes);

@@ -271,7 +271,9 @@ impl Connection {
     pub fn sweep(&mut self, now: Instant, status: &mut Status) -> Rest {
         self.expire(now, status);
         self.replies.shrink_to_fit();
-        if self.is_patient() && !self.is_told && self.has_waited(now, TELL_AFTER) {
+        // One that waits for its own allowance has no place to lose.
+        let is_in_line = self.has_waited(now, TELL_AFTER) && !self.bytes.is_spent(now);
+        if self.is_patient() && !self.is_told && is_in_line {
             (self.is_told, self.is_mark_due) = (true, true);
         }
         if now - self.used_at < LONGEST_SILENCE { Rest::Nothing } else { Rest::Closed }
