@@ -17,6 +17,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::SecretKey;
 use thistle_daemon::{Hooks, NodeDirectory};
+use thistle_handover::CellState;
 use thistle_liar::{Liar, Plot};
 use thistle_node::{Node, Phase};
 use thistle_overlay::{Seat, Stage};
@@ -28,6 +29,7 @@ use crate::{
     instruction_count::Obeyed,
     kinds,
     traffic::{Dial, Totals},
+    vitals::{Vitals, Watch},
 };
 
 /// How often a node looks whether it has news for the lab.
@@ -72,6 +74,12 @@ pub struct Status {
     /// See [`Node::grounds`]. Releases before 0.8.0 tell none.
     #[serde(default)]
     pub grounds: Vec<(Seat, String)>,
+    /// The cells in which it is sealed, unless that is all.
+    #[serde(default)]
+    pub sealed_in: Vec<String>,
+    /// Each is told only once.
+    #[serde(default)]
+    pub vitals: Option<Vitals>,
 }
 
 /// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`,
@@ -117,6 +125,7 @@ pub fn run_node_process(path: &Path, dial: &Path, given: Option<&Path>) -> Resul
             looked,
             dialled: looked.0,
             turns: 0,
+            watch: Watch::new(),
         },
     )?;
     Ok(())
@@ -134,6 +143,7 @@ struct Lab {
     looked: (Instant, u64),
     dialled: Instant,
     turns: u64,
+    watch: Watch,
 }
 
 impl Hooks for Lab {
@@ -181,12 +191,14 @@ impl Hooks for Lab {
             self.dial.set(totals, Self::node(machine).causes());
         }
         let is_calm = self.told.is_sealed && version == self.looked.1;
-        if now - self.looked.0 >= if is_calm { CALM_LOOK_PERIOD } else { LOOK_PERIOD } {
+        let period = if is_calm { CALM_LOOK_PERIOD } else { LOOK_PERIOD };
+        let vitals = self.watch.look(now, Self::node(machine), driver);
+        if now - self.looked.0 >= period || vitals.is_some() {
             self.looked = (now, version);
-            let status = self.status(Self::node(machine));
+            let status = Status { vitals, ..self.status(Self::node(machine)) };
             if status != self.told {
                 println!("{}", serde_json::to_string(&status).expect("a status is valid JSON"));
-                self.told = status;
+                self.told = Status { vitals: None, ..status };
             }
         }
         ControlFlow::Continue(())
@@ -221,7 +233,10 @@ impl Lab {
                 "{phase:?}, with {unsealed} cells unsealed, {stalled} stalled and {unreleased} to release, waiting for {wait}"
             )
         };
+        let sealed = status.cells.iter().filter(|it| it.state == CellState::Sealed);
         Status {
+            sealed_in: sealed.filter(|_| !status.is_at_rest()).map(|it| it.name.clone()).collect(),
+            vitals: None,
             is_sealed: status.is_at_rest(),
             is_aside: phase == Phase::Aside,
             is_copying: status.repair_backlog > 0,

@@ -52,14 +52,15 @@ impl State {
             faulty.len() > self.roster.quorum().faults()
                 && faulty.iter().any(|it| self.condition(*it) == Condition::Lying)
         };
-        self.surveyed_breaches.iter().any(|(cell, group)| cell.contains(position) && is_held(group))
+        self.surveyed_breaches.at(position).any(|(_, group)| is_held(group))
     }
 
     pub fn stalled_cells(&self) -> Vec<Cell> {
         if self.broken_rosters.is_empty() {
             return Vec::new();
         }
-        let mut stalled = Vec::from_iter(self.surveyed_breaches.iter().map(|(cell, _)| *cell));
+        let mut stalled =
+            Vec::from_iter(self.surveyed_breaches.all().iter().map(|(cell, _)| *cell));
         stalled.retain(|cell| self.is_held_by_liars(cell.first()));
         for roster in self.broken_rosters.iter().chain([&self.roster]) {
             let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
@@ -150,7 +151,12 @@ impl Fleet {
         broken.retain(|(_, group)| {
             group.iter().filter(|it| faulty.contains(it)).count() > quorum.faults()
         });
-        self.state().surveyed_breaches.extend(broken.iter().cloned());
+        let known = &mut self.state().surveyed_breaches;
+        for breach in &broken {
+            if known.at(breach.0.first()).all(|it| it != breach) {
+                known.insert(breach.clone());
+            }
+        }
         let share = broken.iter().fold(0.0, |sum, (cell, _)| sum + cell.share());
         (share, broken.iter().map(|(cell, _)| cell.first()).collect())
     }
@@ -208,6 +214,10 @@ impl Fleet {
             member.is_lost = is_lost;
             keys.extend((!member.is(Condition::Gone)).then_some(member.peer.key));
         });
+        // A machine whose nodes are all gone may be given back.
+        if is_lost && keys.is_empty() {
+            return;
+        }
         // Its nodes may be running still, so the history may only call them cut off.
         let (kind, told) = if is_lost {
             (FaultKind::Kill, FaultKind::Partition)

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Usage,
     fleet::lock,
-    link::{Duty, Link},
+    link::{Duty, Link, Parcel},
     process::News,
     site::{Local, Number, Order},
 };
@@ -41,8 +41,11 @@ type Answer = Result<Usage, String>;
 #[derive(Serialize, Deserialize)]
 enum Message {
     Done(Box<Answer>),
-    News(Number, News),
+    News(Number, Box<News>),
 }
+
+impl Parcel for Call {}
+impl Parcel for Message {}
 
 /// Where a site's node with this rank among its own listens.
 pub fn node_address(site: SocketAddr, rank: usize) -> Result<SocketAddr> {
@@ -94,7 +97,10 @@ impl NodeSite {
             for (number, news) in news {
                 let mut relay = lock(&forward);
                 relay.latest.insert(number, News::clone(&news));
-                _ = relay.outbox.as_ref().map(|outbox| outbox.send(Message::News(number, news)));
+                _ = relay
+                    .outbox
+                    .as_ref()
+                    .map(|outbox| outbox.send(Message::News(number, news.into())));
             }
         });
         Ok(Self { run, local, relay })
@@ -111,10 +117,9 @@ impl NodeSite {
         thread::spawn(link.sender(outgoing)?);
         {
             let mut relay = lock(&self.relay);
-            relay
-                .latest
-                .iter()
-                .try_for_each(|(number, news)| outbox.send(Message::News(*number, news.clone())))?;
+            relay.latest.iter().try_for_each(|(number, news)| {
+                outbox.send(Message::News(*number, news.clone().into()))
+            })?;
             relay.outbox = Some(outbox.clone());
         }
         while let Some((order, nodes)) = link.receive::<Call>()? {
@@ -230,7 +235,7 @@ impl Listener {
             while let Ok(message) = link.receive() {
                 match message {
                     Message::Done(answer) => _ = answers.send(*answer),
-                    Message::News(number, news) => _ = self.news.send((number, news)),
+                    Message::News(number, news) => _ = self.news.send((number, *news)),
                 }
             }
             drop((link, answers));

@@ -119,7 +119,7 @@ impl Drop for Sites {
 }
 
 /// A thread for each, since the work is waiting for other machines.
-fn all_at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sync) -> Vec<R> {
+pub fn all_at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sync) -> Vec<R> {
     let work = &work;
     thread::scope(|scope| {
         let threads: Vec<_> = items

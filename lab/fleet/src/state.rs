@@ -12,15 +12,16 @@ use thistle_membership::Providers;
 use thistle_overlay::{Cell, Peer, Position, Roster, Seat, Stage};
 
 use crate::{
-    Struck, conditions::Conditions, evictions::Departures, premise::Premise, process::News,
-    site::Number,
+    Shelves, Struck, conditions::Conditions, evictions::Departures, premise::Premise,
+    process::News, site::Number, vitals::Chart,
 };
 
 /// For this long after a seat changes, its neighbours may not even have heard of it.
 const STALE_VIEWS: Duration = Duration::from_secs(5);
 
 /// What state a node is in. Where several apply, the first is given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Condition {
     /// It has left, retired or crashed, and will not come back.
     Gone,
@@ -48,6 +49,9 @@ pub struct Member {
     /// Every condition that applies, but for `CutOff` and `Working`.
     conditions: Vec<Condition>,
     pub is_sealed: bool,
+    /// Where it is sealed, while it is not everywhere.
+    pub sealed_in: Vec<Cell>,
+    pub chart: Chart,
     pub is_aside: bool,
     pub is_copying: bool,
     pub trouble: String,
@@ -71,6 +75,8 @@ impl Member {
             peer,
             conditions: Vec::new(),
             is_sealed: false,
+            sealed_in: Vec::new(),
+            chart: Chart::default(),
             is_aside: false,
             is_copying: false,
             trouble: "not started".to_owned(),
@@ -94,6 +100,7 @@ impl Member {
 
     pub fn expect_start(&mut self) {
         (self.is_started, self.awaits_start, self.is_sealed) = (true, true, false);
+        self.sealed_in.clear();
         self.set(Condition::Killed, false);
         self.set(Condition::Recovering, true);
     }
@@ -120,7 +127,7 @@ pub struct State {
     /// Rosters in which a fault left some group with more than `f` faulty members.
     pub broken_rosters: Vec<Arc<Roster>>,
     /// The cells in which a survey has found such a group, each with its members.
-    pub surveyed_breaches: BTreeSet<(Cell, Vec<Position>)>,
+    pub surveyed_breaches: Shelves<Vec<Position>>,
 }
 
 impl State {
@@ -139,7 +146,7 @@ impl State {
             departures: Departures::default(),
             outages: Vec::new(),
             broken_rosters: Vec::new(),
-            surveyed_breaches: BTreeSet::new(),
+            surveyed_breaches: Shelves::default(),
         }
     }
 
@@ -219,6 +226,8 @@ impl State {
             News::SiteLost | News::SiteBack => return Vec::new(),
             News::Status(status) => {
                 member.is_sealed = status.is_sealed && !member.awaits_start;
+                member.sealed_in = status.sealed_in.iter().flat_map(|it| it.parse()).collect();
+                status.vitals.into_iter().for_each(|it| member.chart.note(it, at_us));
                 member.is_copying = status.is_copying;
                 (member.is_aside, member.trouble) = (status.is_aside, status.trouble);
                 if member.is_sealed {
@@ -226,7 +235,7 @@ impl State {
                     member.set(Condition::Joining, false);
                 }
                 for (seat, ground) in status.grounds {
-                    self.departures.note_ground(&seat, ground);
+                    self.departures.note_ground(&seat, number, ground);
                 }
                 return status
                     .neighbours

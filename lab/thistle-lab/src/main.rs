@@ -1,5 +1,6 @@
 //! Load, injected delay, lying nodes and the simulator: all that users must never run by accident.
 
+mod auditing;
 mod run;
 mod site;
 mod wallets;
@@ -31,7 +32,7 @@ enum Command {
     /// Print one of our own workloads as a trace.
     Trace(trace::workloads::Args),
     /// Start a network, play a trace through real wallets, and check the history and every balance.
-    Run(run::Args),
+    Run(Box<run::Args>),
     /// Write as many one-input spends as the network will take, then read every one back.
     Saturate(thistle_bench::saturate::Args),
     /// Fill the nodes, destroy one under load, and time the return to full replication.
@@ -66,7 +67,7 @@ enum Command {
     Outage(thistle_sim::scale::outage::Args),
     /// Time a recipient's check, the walk to genesis and the audit.
     Walk(thistle_walk::Args),
-    /// Run nodes or wallets on this machine for a `run` on another, until that run ends.
+    /// Run nodes, wallets or the audit on this machine for a `run` on another, until that run ends.
     Site(site::Args),
     /// One node of a lab's fleet.
     #[command(hide = true)]

@@ -19,7 +19,7 @@ pub struct Args {
     /// The most nodes that a run may make here.
     #[arg(long, default_value_t = 500)]
     max_nodes: u16,
-    /// Where the nodes keep their disks. [default: the temporary folder]
+    /// Where the nodes keep their disks, wallets their history, and the audit its cache. [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
 }
@@ -46,7 +46,7 @@ pub fn run(args: &Args) -> Result<Value> {
         // A new run takes the place of one that died without a word.
         nodes.take_if(|site| !matches!(duty, Duty::Nodes { run, .. } if run == site.run()));
         let Duty::Nodes { run, sites } = duty else {
-            return crate::wallets::remote::serve(link).map(|()| json!({ "violations": 0 }));
+            return crate::wallets::serve(link, &directory).map(|()| json!({ "violations": 0 }));
         };
         let site = match nodes.take() {
             Some(site) => site,

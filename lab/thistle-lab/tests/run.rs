@@ -526,6 +526,82 @@ fn the_report_shows_the_cells_that_a_lost_provider_stalls_and_the_shops_own_thre
     assert_eq!(threads.len(), 3, "{played}");
 }
 
+/// The lines of a file of `--out`.
+fn lines_of(folder: &Path, name: &str) -> Vec<Value> {
+    let bytes = std::fs::read(folder.join(name)).unwrap();
+    let bytes = if name.ends_with(".zst") { zstd::decode_all(&bytes[..]).unwrap() } else { bytes };
+    bytes.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect()
+}
+
+#[test]
+fn a_long_wait_is_traced_to_its_stall_while_the_audit_follows_at_a_site() {
+    let folder = tempfile::tempdir().unwrap();
+    let [wallets, audit] = [11, 12].map(|number| Site::start(number, folder.path()));
+    let trace = br#"{"op":"setup","wallets":3,"balance":10}
+        {"op":"stage","at_ms":0,"name":"calm"}
+        {"op":"pay","id":1,"at_ms":0,"from":1,"to":[[0,1]]}
+        {"op":"stage","at_ms":4000,"name":"outage"}
+        {"op":"fault","at_ms":4000,"kind":"kill","machines":1}
+        {"op":"pay","id":2,"at_ms":8000,"from":2,"to":[[0,1]]}
+        {"op":"fault","at_ms":16000,"kind":"restart"}"#;
+    let sites = format!("--wallet-site {} --audit-site {}", wallets.address, audit.address);
+    let out = folder.path().display();
+    let played = run(trace, &format!("--nodes 8 --machines 2 --follow-audit {sites} --out {out}"));
+
+    assert_eq!(played["audit"]["verdict"], "sound", "{played}");
+    assert!(played["audit_cost"]["bytes_received"].as_u64() > Some(0), "{played}");
+    assert!(played["largest_nodes"][0]["held"]["members"].is_u64(), "{played}");
+    let [first] = &lines_of(folder.path(), "stage-1.json")[..] else { panic!("not one line") };
+    assert_eq!(first["stages"][0]["final_ms"], played["stages"][0]["final_ms"]);
+    let waits = lines_of(folder.path(), "waits.jsonl.zst");
+    let wait = waits.iter().find(|it| it["id"] == "2").unwrap();
+    let stalls = lines_of(folder.path(), "stalls.jsonl.zst");
+    let stall = &stalls[wait["stalls"]["payer_home"][0].as_u64().unwrap() as usize];
+    assert!(stall["members"].to_string().matches("lost").count() >= 3, "{stall}");
+    assert!(stall["reopened_s"].as_f64() >= Some(15.0), "{stall}");
+}
+
+#[test]
+fn a_run_goes_on_to_its_report_without_an_absent_site_and_a_lost_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut sites = Vec::from_iter((30..40).map(|number| Site::start(number, folder.path())));
+    let all = Vec::from_iter(sites.iter().map(|site| site.address.clone()));
+    drop(sites.pop());
+    let pay = |id: u64, at_ms| json!({"op": "pay", "id": id, "at_ms": at_ms, "from": id, "to": [[id + 100, 1]]});
+    let mut lines = vec![json!({"op": "setup", "wallets": 200, "balance": 10})];
+    lines.push(json!({"op": "stage", "at_ms": 0, "name": "before"}));
+    lines.extend((0..40).map(|id| pay(id, 0)));
+    lines.push(json!({"op": "stage", "at_ms": 15_000, "name": "after"}));
+    lines.extend((40..100).map(|id| pay(id, 15_000)));
+    let trace: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    let mut run =
+        start(&format!("run - --threads 1 --nodes 8 --wallet-site {}", all.join(",")), TOKEN);
+    run.stdin.take().unwrap().write_all(trace.as_bytes()).unwrap();
+    let mut log = BufReader::new(run.stderr.take().unwrap());
+    await_line(&mut log, " 40 final, ");
+    drop(sites.pop());
+    let (rest, output) = (std::io::read_to_string(log).unwrap(), run.wait_with_output().unwrap());
+
+    let played = report(&output);
+    assert_eq!(
+        (output.status.code(), &played["absent_sites"]),
+        (Some(1), &json!([all[9]])),
+        "{rest}"
+    );
+    assert!(played["failures"][0].as_str().unwrap().contains(&all[8]), "{played}");
+    let lost = played["stages"][1]["lost_with_wallets"].as_u64().unwrap();
+    assert!((1..30).contains(&lost) && played["payments_final"] == 100 - lost, "{played}");
+}
+
+#[test]
+fn a_run_that_passes_its_limit_still_reports() {
+    let trace = br#"{"op":"setup","wallets":2,"balance":10}
+        {"op":"pay","id":1,"at_ms":3600000,"from":1,"to":[[0,1]]}"#;
+    let played = report(&lab("run - --threads 1 --nodes 7 --genesis-coins --limit-s 5", trace));
+    assert_eq!([&played["violations"], &played["payments_offered"]], [1, 0], "{played}");
+    assert!(played["failures"][0].as_str().unwrap().contains("passed its limit"), "{played}");
+}
+
 /// Two machines are lost for good, and then 40 wallets each pay another.
 fn pay_beside_stalled_cells(loss: f64, patience_s: u64) -> Value {
     let pay =

@@ -46,7 +46,7 @@ pub struct Script {
     /// How long the auditor's processor takes to check one transaction.
     pub check_time: Duration,
     file: Network,
-    tree: GenesisTree,
+    pub tree: GenesisTree,
 }
 
 impl Script {

@@ -6,95 +6,144 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
+        mpsc::{self, Receiver, Sender},
     },
-    thread::{self, JoinHandle},
+    thread,
 };
 
 use anyhow::{Context, Result};
-use thistle_audit::{Audit, AuditVerdict, Error, Round, Walker};
-use thistle_fleet::{Fleet, Side};
+use serde::Serialize;
+use serde_json::Value;
+use thistle_fleet::{Fleet, Shelves, Side};
 use thistle_history::Event;
 use thistle_money::OneTimeKey;
 use thistle_overlay::Cell;
-use thistle_protocol::position_of;
-use thistle_store::DiskStore;
+use thistle_protocol::{Time, position_of};
+use thistle_runtime::now;
 
-use super::{Args, game::Game, join};
+use super::{Args, game::Game, report::seconds};
+use crate::auditing::{AuditNews, Cost, Finding, RoundFigures, audit};
 
-pub enum Auditor {
-    None,
-    /// It will keep its cache in this folder.
-    Afterwards(PathBuf),
-    /// It finishes once the flag is set.
-    Following(JoinHandle<Result<Result<Audit, Error>>>, Arc<AtomicBool>),
+pub struct Auditor {
+    /// The folder for its cache, and where it tells its news, if it has yet to begin.
+    afterwards: Option<(PathBuf, Sender<AuditNews>)>,
+    /// For one that follows in this process.
+    is_ending: Arc<AtomicBool>,
+    news: Receiver<(Time, AuditNews)>,
+}
+
+/// The audit's part of the report.
+#[derive(Default, Serialize)]
+pub struct Audited {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    audit: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    audit_cost: Option<Cost>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    audit_rounds: Vec<TimedRound>,
+}
+
+#[derive(Serialize)]
+struct TimedRound {
+    /// Rounds of the prologue end before 0.
+    until_s: f64,
+    #[serde(flatten)]
+    figures: RoundFigures,
+}
+
+fn begin(
+    fleet: &Fleet,
+    directory: PathBuf,
+    flag: Option<Arc<AtomicBool>>,
+    news: Sender<AuditNews>,
+) {
+    let fleet = fleet.clone();
+    thread::spawn(move || {
+        let (connect, tell) = (|| fleet.connect(Side::Main), |it| _ = news.send(it));
+        audit(connect, fleet.genesis().clone(), &directory, flag.as_deref(), tell);
+    });
 }
 
 impl Auditor {
-    pub fn start(args: &Args, fleet: &Fleet) -> Self {
-        if !args.follow_audit {
-            return if args.audit { Self::Afterwards(args.directory()) } else { Self::None };
+    /// With where an audit at a site must tell its news. None if the run has no audit.
+    pub fn start(args: &Args, fleet: &Fleet) -> Option<(Self, Option<Sender<AuditNews>>)> {
+        if !args.audit && !args.follow_audit {
+            return None;
         }
-        let (fleet, directory, flag) =
-            (fleet.clone(), args.directory(), Arc::<AtomicBool>::default());
-        let is_ending = Arc::clone(&flag);
-        let show = |round: &Round| {
-            let Round { round: number, took_ms, members, zones_listed, this_run, .. } = round;
-            eprintln!(
-                "audit round {number}: {took_ms} ms, {members} members, {zones_listed} zones listed, {} single reads. {round}",
-                this_run.single_reads
-            )
-        };
-        let follow = async move |walker: Walker| {
-            walker.follow(show, || is_ending.load(Ordering::SeqCst)).await
-        };
-        Self::Following(thread::spawn(move || walk(&fleet, &directory, follow)), flag)
+        let ((sender, told), (relay, news)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || told.iter().inspect(show).all(|it| relay.send((now(), it)).is_ok()));
+        let mut auditor = Self { afterwards: None, is_ending: Arc::default(), news };
+        if args.audit_site.is_some() {
+            return Some((auditor, Some(sender)));
+        } else if args.follow_audit {
+            begin(fleet, args.directory(), Some(Arc::clone(&auditor.is_ending)), sender);
+        } else {
+            auditor.afterwards = Some((args.directory(), sender));
+        }
+        Some((auditor, None))
     }
 
-    /// Adds the result to the history. None if there was no audit, or it could not finish.
-    pub fn finish(self, game: &Game) -> Result<Option<Audit>> {
+    /// Waits for its end, and adds the result to the history.
+    pub fn finish(self, game: &Game) -> Audited {
         let known = game.saved.auditable();
-        let audit = match self {
-            Self::None => return Ok(None),
-            Self::Afterwards(directory) => {
-                walk(&game.fleet, &directory, async |walker| walker.audit().await)?
-            }
-            Self::Following(thread, is_ending) => {
-                is_ending.store(true, Ordering::SeqCst);
-                join(thread)?
+        self.is_ending.store(true, Ordering::SeqCst);
+        game.troupe.end_audit();
+        self.afterwards
+            .into_iter()
+            .for_each(|(folder, news)| begin(&game.fleet, folder, None, news));
+        let mut audited = Audited::default();
+        let found = loop {
+            match self.news.recv_timeout(game.limit.left_for_checks()) {
+                Ok((at, AuditNews::Round(figures, _))) => audited
+                    .audit_rounds
+                    .push(TimedRound { until_s: seconds(game.start, at), figures }),
+                Ok((_, AuditNews::Found(found))) => break Some(*found),
+                Ok((_, AuditNews::Unfinished(cause))) => {
+                    game.note(format!("the audit could not finish: {cause}"));
+                    break None;
+                }
+                Ok((_, AuditNews::Failed(cause))) => {
+                    game.failures.add(format!("the audit failed: {cause}"));
+                    return audited;
+                }
+                Err(_) => {
+                    game.failures.add("the audit was lost, or ran out of time".to_owned());
+                    return audited;
+                }
             }
         };
-        let audit = audit
-            .inspect_err(|error| game.note(format!("the audit could not finish: {error}")))
-            .ok();
-        let seconds = (thistle_runtime::now() - game.start).as_secs_f64();
-        eprintln!("{seconds:6.1} s  the audit has ended");
-        if audit.is_some() || !game.fleet.has_stalled_groups() {
-            let found = audit.clone().unwrap_or_default();
-            let names = found.unverified.iter().filter(|_| found.verdict != AuditVerdict::Faulty);
-            let cells =
-                Vec::from_iter(names.map(|it| it.parse::<Cell>().expect("it names a cell")));
-            let is_read = |key: &&OneTimeKey| {
-                cells.is_empty() || !cells.iter().any(|it| it.contains(position_of(&key.address())))
-            };
-            let judge = |cell: &Cell| (cell.to_string(), game.fleet.has_stalled_groups_in(*cell));
-            game.fleet.record(Event::Audit {
-                done: audit.is_some(),
-                sound: found.is_sound(),
-                spends: found.spends,
-                spends_known: known.iter().filter(is_read).count() as u64,
-                unverified: cells.iter().map(judge).collect(),
-            });
+        eprintln!("{:6.1} s  the audit has ended", seconds(game.start, now()));
+        if found.is_some() || !game.fleet.has_stalled_groups() {
+            game.fleet.record(event(&game.fleet, found.as_ref(), &known));
         }
-        Ok(audit)
+        (audited.audit, audited.audit_cost) = found.map(|it| (it.report, it.cost)).unzip();
+        audited
     }
 }
 
-fn walk<T>(fleet: &Fleet, directory: &Path, work: impl AsyncFnOnce(Walker) -> T) -> Result<T> {
-    let cache = tempfile::tempdir_in(directory)?;
-    let (mut driver, mut host) = fleet.connect(Side::Main)?;
-    let store = Box::new(DiskStore::open_large(cache.path())?);
-    let walker = Walker::new(host.client(), store, fleet.genesis().clone())?;
-    Ok(driver.block_on(&mut host, work(walker))?)
+fn show(news: &AuditNews) {
+    if let AuditNews::Round(figures, text) = news {
+        let RoundFigures { round, took_ms, members, zones_listed, single_reads, .. } = figures;
+        eprintln!(
+            "audit round {round}: {took_ms} ms, {members} members, {zones_listed} zones listed, {single_reads} single reads. {text}"
+        );
+    }
+}
+
+fn event(fleet: &Fleet, found: Option<&Finding>, known: &[OneTimeKey]) -> Event {
+    let names = found.iter().flat_map(|it| &it.unverified);
+    let cells = Shelves::from_iter(names.map(|it| (it.parse().expect("it names a cell"), ())));
+    let is_read = |key: &&OneTimeKey| {
+        cells.all().is_empty() || cells.at(position_of(&key.address())).next().is_none()
+    };
+    let judge = |(cell, ()): &(Cell, ())| (cell.to_string(), fleet.has_stalled_groups_in(*cell));
+    Event::Audit {
+        done: found.is_some(),
+        sound: found.is_some_and(|it| it.is_sound),
+        spends: found.map_or(0, |it| it.spends),
+        spends_known: known.iter().filter(is_read).count() as u64,
+        unverified: cells.all().iter().map(judge).collect(),
+    }
 }
 
 /// Writes the files that `thistle health` and `thistle audit` need.

@@ -1,12 +1,12 @@
 //! The thread that cues the wallets as the trace says, and keeps the score from what they tell.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::{atomic::Ordering, mpsc::Receiver},
     time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use thistle_history::Event;
 use thistle_money::{Input, OneTimeKey, Origin};
 use thistle_protocol::{Time, position_of};
@@ -57,12 +57,20 @@ pub fn conduct(game: &Game, opened: HashSet<u32>, tidings: &Receiver<Tidings>) -
         funding: BTreeMap::new(),
         ends_stalled: None,
     };
-    let mut running = game.troupe.threads();
-    while running > 0 {
+    let mut running = BTreeSet::from_iter(0..game.troupe.threads());
+    while !running.is_empty() {
+        ensure!(
+            !game.limit.left_for_checks().is_zero(),
+            "the threads {running:?} did not end in time"
+        );
         conductor.look_ahead();
         match tidings.recv_timeout(TICK) {
-            Ok(Tidings::Ended(Ok(()))) => running -= 1,
-            Ok(Tidings::Ended(Err(cause))) => bail!(cause),
+            Ok(Tidings::Ended(thread, ending)) => {
+                if let (true, Err(cause)) = (running.remove(&thread), ending) {
+                    game.failures.add(format!("thread {thread} of wallets was lost: {cause}"));
+                    game.score().lost_threads.insert(thread);
+                }
+            }
             Ok(news) => conductor.hear(news),
             Err(_) => {}
         }
@@ -104,13 +112,15 @@ impl Conductor<'_> {
         let mut score = game.score();
         score.count_due(now());
         let has_more = self.payments < score.payments.len();
-        if has_more && score.due.saturating_sub(score.finished) > game.backlog_limit {
+        let is_full = score.due.saturating_sub(score.finished) > game.backlog_limit;
+        if has_more && (is_full || game.limit.has_passed()) {
+            let cause = if is_full { "the backlog" } else { "the run" };
             let (dropped, at) = (score.payments.len() - self.payments, now() - game.start);
             score.payments.truncate(self.payments);
             game.is_cut_short.store(true, Ordering::SeqCst);
             (self.double_spends..game.trace.double_spends.len()).for_each(|_| game.end_probe());
             game.note(format!(
-                "the backlog passed its limit at {at:.1?}, so the last {dropped} payments were not offered"
+                "{cause} passed its limit at {at:.1?}, so the last {dropped} payments were not offered"
             ));
         }
     }
@@ -162,7 +172,7 @@ impl Conductor<'_> {
         let claim_us =
             if payment.claim_after.is_zero() { 0 } else { (due + payment.claim_after).0 };
         if payment.cold || claim_us > 0 {
-            let cold_seeds = payment.cold.then(|| game.fleet.current_network().seeds);
+            let cold_seeds = payment.cold.then(|| game.seeds().clone());
             for &(wallet, _) in &payment.to {
                 self.cue(
                     wallet,
@@ -241,12 +251,12 @@ impl Conductor<'_> {
                 }
                 self.credit(label, (wallet, amount), Time(at_us));
             }
-            Tidings::Balance { wallet, spendable, pending, frozen } => {
+            Tidings::Balance { wallet, spendable, pending, frozen, has_synced } => {
                 let mut score = game.score();
                 let event = score.balance_event(&game.trace, wallet, spendable, pending);
                 score.wallets_checked += 1;
                 if frozen > 0 {
-                    score.frozen_balances.push((event, frozen));
+                    score.frozen_balances.push((event, frozen, has_synced));
                 } else {
                     game.fleet.record(event);
                 }
@@ -267,7 +277,7 @@ impl Conductor<'_> {
             }
             Tidings::PutAway => game.score().threads_put_away += 1,
             Tidings::Remark(text) => game.note(text),
-            Tidings::PaidThemselves | Tidings::Ended(_) => {}
+            Tidings::PaidThemselves(..) | Tidings::Ended(..) => {}
         }
     }
 

@@ -3,17 +3,19 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::Serialize;
-use thistle_fleet::{Eviction, Kinds, Percentiles, Traffic, Usage};
+use thistle_fleet::{Eviction, Inquest, Kinds, Percentiles, Traffic, Usage};
 use thistle_lab::trace::{Payment, Trace};
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
 use super::{
     cells::{Cells, Survey},
+    classes::{Class, Classes},
     game::Game,
+    largest::Large,
     report::{Blow, ratio, shares},
     score::{Progress, Score},
-    stalls::{Breaches, Stall},
+    stalls::Stall,
     threads::{self, Thread},
     time::{Slowest, Spent, Suspects, steps},
 };
@@ -23,7 +25,7 @@ pub const SLOW: Duration = Duration::from_secs(5);
 /// A backlog has cleared once it is no more than the payments that fell due in this time.
 const CLEAR: Duration = Duration::from_secs(1);
 const LONGEST_SHOWN: usize = 5;
-const EVICTIONS_SHOWN: usize = 20;
+const EVICTIONS_SHOWN: usize = 100;
 
 /// The counts at one moment.
 #[derive(Clone, Copy)]
@@ -35,13 +37,14 @@ pub struct Tally {
 }
 
 /// A tally with what the nodes had used. The wallets tell theirs later, under the mark's number.
+#[derive(Clone)]
 pub struct Mark {
     pub tally: Tally,
     pub nodes: Usage,
 }
 
 /// What happened between two tallies.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Flow {
     until_s: f64,
     offered_per_s: Option<f64>,
@@ -76,8 +79,10 @@ struct Stage {
     /// Never final, and may be waiting for a cell that is still stalled. The lab cannot tell which of its
     /// payer's coins each needs, so it does not know whether they are within the premise.
     unfinished: usize,
+    /// Never final, since a thread of wallets was lost.
+    lost_with_wallets: usize,
     slow_elsewhere: usize,
-    /// Without the first two.
+    /// Without the first three.
     final_ms_within_premise: Option<Percentiles>,
     /// The same, for all recipients but the one that is paid most often.
     final_ms_without_top_shop: Option<Percentiles>,
@@ -115,12 +120,13 @@ struct Evicted {
     count: usize,
     by_ground: Kinds,
     /// With the second of each.
-    first: Vec<(u64, Eviction)>,
+    first: Vec<(u64, Eviction, Inquest)>,
 }
 
 #[derive(Serialize)]
 pub struct Course {
     running_evicted: Evicted,
+    largest_nodes: Vec<Large>,
     per_payment: Price,
     roster_events: Kinds,
     time: Spent,
@@ -184,12 +190,14 @@ impl Wait {
 }
 
 impl Evicted {
-    fn of(evictions: &[Eviction], start: Time) -> Self {
+    fn of(evictions: &[Eviction], game: &Game) -> Self {
         let mut by_ground = Kinds::new();
         for ground in evictions.iter().flat_map(|it| &it.grounds) {
             *by_ground.entry(ground.clone()).or_default() += 1;
         }
-        let timed = |it: &Eviction| ((Time(it.at_us) - start).as_secs(), it.clone());
+        let timed = |it: &Eviction| {
+            ((Time(it.at_us) - game.start).as_secs(), it.clone(), game.fleet.inquest(it))
+        };
         let first = evictions.iter().take(EVICTIONS_SHOWN).map(timed).collect();
         Self { count: evictions.len(), by_ground, first }
     }
@@ -219,12 +227,6 @@ impl Backlog {
     }
 }
 
-/// Such a payment is within the premise, whatever it has met since.
-fn was_slow_first(game: &Game, score: &Score, breaches: &Breaches, index: usize) -> bool {
-    let slow_after = game.trace.payments[index].claim_after + SLOW;
-    score.payments[index].due.is_some_and(|due| !breaches.has_any_during(due..due + slow_after))
-}
-
 /// Where `stage` begins among the `offered` payments, of a run in which `begun` stages have begun.
 fn first_payment(trace: &Trace, offered: usize, begun: usize, stage: usize) -> usize {
     let start = trace.stages[..begun].get(stage);
@@ -238,9 +240,15 @@ fn roster_events(first: &Mark, last: &Mark) -> Kinds {
 
 impl Course {
     /// The first mark is from before the trace and the last from after it. Each of the rest begins a stage.
-    pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>, faults: &[Blow]) -> Self {
-        let (trace, score, last) = (&game.trace, game.score(), marks.len() - 1);
-        let (wallets, evictions) = (threads::totals(game), game.fleet.evictions());
+    pub fn of(
+        game: &Game,
+        score: &Score,
+        marks: &[Mark],
+        series: Vec<Flow>,
+        faults: &[Blow],
+    ) -> Self {
+        let (trace, last) = (&game.trace, marks.len() - 1);
+        let (wallets, evictions) = (threads::totals(game, marks.len()), game.fleet.evictions());
         let used = |first: usize, last: usize| {
             (marks[last].nodes.since(&marks[first].nodes), wallets[last].since(&wallets[first]))
         };
@@ -248,7 +256,7 @@ impl Course {
         let time = |first: usize, last: usize, payments: Range<usize>| {
             let (nodes, wallets) = used(first, last);
             let length = marks[last].tally.at - marks[first].tally.at;
-            Spent::of(Slowest::of(trace, &score, payments, &suspects), &nodes, &wallets, length)
+            Spent::of(Slowest::of(trace, score, payments, &suspects), &nodes, &wallets, length)
         };
         let price = |first: usize, last: usize| {
             let (nodes, wallets) = used(first, last);
@@ -256,18 +264,10 @@ impl Course {
             Price::of(&nodes, &wallets, payments)
         };
         let roster_events = |first: usize, last: usize| roster_events(&marks[first], &marks[last]);
-        // A payment that never finishes has waited for longer than the whole run.
-        let never = now() - game.start;
         let first_payment = |stage| first_payment(trace, score.payments.len(), last - 1, stage);
-        let breaches = game.breaches.lock().expect("no holder panics");
-        let wait = |index| score.final_wait(trace, index).unwrap_or(never);
-        let was_slow_first = |index| was_slow_first(game, &score, &breaches, index);
-        let is_unfinished = |it: &usize| score.payments[*it].is_excused && !was_slow_first(*it);
-        let is_within = |it: &usize| {
-            wait(*it) <= SLOW
-                || was_slow_first(*it)
-                || !is_unfinished(it) && !breaches.touch(game, &score, *it)
-        };
+        let classes = &Classes::new(game, score);
+        let wait = |index| classes.wait(index);
+        let is_within = |it: &usize| classes.of(*it) == Class::WithinPremise;
         let staged = Vec::from_iter((first_payment(0)..score.payments.len()).filter(is_within));
         let backlog = Backlog::of(staged.iter().filter_map(|&index| {
             let due = score.payments[index].due? + trace.payments[index].claim_after;
@@ -288,13 +288,13 @@ impl Course {
             let others = within.iter().filter(|it| !suspects.is_to_top_shop(&trace.payments[**it]));
             let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
             let within = Vec::from_iter(within.into_iter().map(wait));
-            let unfinished = Vec::from_iter(payments.clone().filter(is_unfinished));
-            let doubtful = unfinished.iter().filter(|it| !breaches.touch(game, &score, **it));
-            let at_worst = within.iter().copied().chain(doubtful.map(|_| never)).collect();
-            let unfinished = unfinished.len();
+            let of_class = |class| payments.clone().filter(move |it| classes.of(*it) == class);
+            let doubtful = of_class(Class::Unfinished).filter(|it| !classes.touches_a_breach(*it));
+            let at_worst = within.iter().copied().chain(doubtful.map(wait)).collect();
             Stage {
-                slow_beyond_premise: payments.len() - within.len() - unfinished,
-                unfinished,
+                slow_beyond_premise: of_class(Class::BeyondPremise).count(),
+                unfinished: of_class(Class::Unfinished).count(),
+                lost_with_wallets: of_class(Class::LostWithWallets).count(),
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
                 final_ms_without_top_shop,
@@ -307,7 +307,7 @@ impl Course {
                 ),
                 threads: threads::worst(
                     game,
-                    &score,
+                    score,
                     payments.clone(),
                     (mark, measured.end - measured.start),
                 ),
@@ -327,13 +327,14 @@ impl Course {
             }
         };
         Self {
-            running_evicted: Evicted::of(&evictions, game.start),
+            running_evicted: Evicted::of(&evictions, game),
+            largest_nodes: Large::all(game),
             per_payment: price(0, last),
             roster_events: roster_events(0, last),
             time: time(0, last, 0..score.payments.len()),
             wallet_process_rss_mib_max: wallets[last].rss_mib_max,
             stages: (1..last).map(stage).collect(),
-            stalls: std::mem::take(&mut game.stalls.lock().expect("no holder panics")),
+            stalls: game.stalls.lock().expect("no holder panics").clone(),
             series,
         }
     }

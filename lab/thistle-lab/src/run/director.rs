@@ -1,12 +1,11 @@
 //! The main thread of a run: it strikes the faults, and decides when the run is over.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, atomic::Ordering, mpsc::Sender},
     thread,
     time::Duration,
 };
 
-use anyhow::Result;
 use thistle_fleet::{Struck, Usage};
 use thistle_history::FaultKind;
 use thistle_overlay::{Position, Roster};
@@ -17,6 +16,7 @@ use super::{
     cells::Survey,
     conductor::LINGER,
     course::{Flow, Mark, Tally},
+    dossier::StageEnd,
     game::{Game, POLL_PERIOD},
     report::Blow,
     stalls::Excuses,
@@ -44,9 +44,10 @@ pub struct Director<'a> {
     has_frozen_cells: bool,
     next_progress: Time,
     last_tally: Tally,
-    pub blows: Vec<Blow>,
-    pub marks: Vec<Mark>,
-    pub series: Vec<Flow>,
+    stage_ends: Sender<StageEnd>,
+    blows: Vec<Blow>,
+    marks: Vec<Mark>,
+    series: Vec<Flow>,
 }
 
 enum Step<'a> {
@@ -62,13 +63,19 @@ fn are_all_excused(game: &Game) -> bool {
 
 impl<'a> Director<'a> {
     /// `nodes` is what they had used before the first wallet opened.
-    pub fn new(game: &'a Game, beyond_premise: bool, nodes: Usage) -> Self {
+    pub fn new(
+        game: &'a Game,
+        beyond_premise: bool,
+        nodes: Usage,
+        stage_ends: Sender<StageEnd>,
+    ) -> Self {
         Self {
             game,
             beyond_premise,
             has_frozen_cells: false,
             next_progress: game.start + PROGRESS_PERIOD,
             last_tally: Tally::take(game),
+            stage_ends,
             blows: Vec::new(),
             marks: vec![Mark { tally: Tally::take(game), nodes }],
             series: Vec::new(),
@@ -76,7 +83,7 @@ impl<'a> Director<'a> {
     }
 
     /// Returns once the trace has been played and its payments have finished or stalled.
-    pub fn play(&mut self) -> Result<()> {
+    pub fn play(&mut self) {
         let (game, trace) = (self.game, &self.game.trace);
         let rollbacks = trace.faults.iter().filter(|action| action.kind == FaultKind::Rollback);
         let mut steps: Vec<(Duration, Step)> = rollbacks
@@ -90,14 +97,18 @@ impl<'a> Director<'a> {
         for (at, step) in steps {
             self.wait_until(game.start + at);
             match step {
-                _ if game.is_cut_short() => break,
-                Step::CopyDisks(action) => game.fleet.copy_disks(action.fraction)?,
+                _ if game.is_cut_short() || game.limit.has_passed() => break,
+                Step::CopyDisks(action) => {
+                    _ = game
+                        .failures
+                        .unless_failed("copying disks", game.fleet.copy_disks(action.fraction))
+                }
                 Step::Strike(action) if action.kind == FaultKind::Rollback => owed.push(action),
-                Step::Strike(action) => _ = self.strike(action)?,
-                Step::BeginStage => self.mark()?,
+                Step::Strike(action) => _ = self.strike(action),
+                Step::BeginStage => self.mark(),
             }
             for action in std::mem::take(&mut owed) {
-                owed.extend((self.strike(action)? == 0).then_some(action));
+                owed.extend((self.strike(action) == 0).then_some(action));
             }
         }
         let ends = [
@@ -108,9 +119,9 @@ impl<'a> Director<'a> {
             ends.into_iter().flatten().chain(trace.floods.iter().map(|it| it.at + it.length));
         self.wait_until(game.start + ends.max().unwrap_or_default());
         if self.beyond_premise || game.is_cut_short() {
-            self.undo(|_| true)?;
+            self.undo(|_| true);
         }
-        if game.fleet.end_lies()? {
+        if game.failures.unless_failed("ending the lies", game.fleet.end_lies()) == Some(true) {
             game.note(
                 "a machine was destroyed, so the liars worked from the trace's end on".to_owned(),
             );
@@ -118,8 +129,13 @@ impl<'a> Director<'a> {
         let (ended, limit) = (now(), STALL_LIMIT.min(game.patience));
         let has_frozen_cells = trace.provider.is_some() && game.fleet.has_stalled_groups();
         self.has_frozen_cells = has_frozen_cells;
-        let mut last_look = ended;
+        let (mut last_look, mut threads_lost) = (ended, 0);
         self.wait_while(|| {
+            if game.score().lost_threads.len() > threads_lost {
+                let mut score = game.score();
+                threads_lost = score.lost_threads.len();
+                score.mark_lost(trace, &game.cast);
+            }
             if has_frozen_cells && game.fleet.awaits_evictions() {
                 last_look = now();
             }
@@ -139,25 +155,40 @@ impl<'a> Director<'a> {
             // What the last phones log and clear belongs on the bill.
             self.wait_until(now() + LINGER);
             game.troupe.cue_all(|| Cue::PutAway);
-            self.wait_while(|| game.score().threads_put_away < game.troupe.threads());
+            self.wait_while(|| {
+                let score = game.score();
+                score.threads_put_away + score.lost_threads.len() < game.troupe.threads()
+            });
         }
-        self.mark()
+        self.mark();
     }
 
     /// Notes the counts, and what nodes and wallets have used.
-    fn mark(&mut self) -> Result<()> {
+    fn mark(&mut self) {
         let game = self.game;
         game.troupe.cue_all(|| Cue::Measure);
-        self.marks.push(Mark { tally: Tally::take(game), nodes: game.fleet.usage()? });
-        Ok(())
+        let tally = Tally::take(game);
+        let nodes = game.failures.unless_failed("measuring the nodes", game.fleet.usage());
+        let nodes = nodes.unwrap_or_else(|| self.marks[self.marks.len() - 1].nodes.clone());
+        self.marks.push(Mark { tally, nodes });
+        if self.marks.len() > 2 {
+            let (marks, series, blows) =
+                (self.marks.clone(), self.series.clone(), self.blows.clone());
+            _ = self.stage_ends.send(StageEnd { marks, series, blows });
+        }
     }
 
     /// Heals what is still cut, and waits until every burn and repair has been timed.
-    pub fn await_probes(&mut self) -> Result<()> {
+    pub fn await_probes(&mut self) {
         let game = self.game;
-        self.undo(|kind| kind == FaultKind::Heal)?;
+        self.undo(|kind| kind == FaultKind::Heal);
         game.is_ending.store(true, Ordering::SeqCst);
-        self.wait_while(|| game.probes.load(Ordering::SeqCst) > 0);
+        let probes = || game.probes.load(Ordering::SeqCst);
+        self.wait_while(|| probes() > 0 && !game.witnesses.iter().any(|it| it.is_closed()));
+        if game.limit.has_passed() {
+            game.failures
+                .add(format!("the run passed its limit, with {} probes under way", probes()));
+        }
         let deadline = now() + SETTLE_LIMIT.min(game.patience);
         if !self.has_frozen_cells {
             self.wait_while(|| !game.fleet.is_settled() && now() < deadline);
@@ -167,29 +198,41 @@ impl<'a> Director<'a> {
             .into_iter()
             .take(UNSETTLED_SHOWN)
             .for_each(|flaw| game.note(format!("at the end, {flaw}")));
-        Ok(())
     }
 
-    fn undo(&mut self, is_wanted: impl Fn(FaultKind) -> bool) -> Result<()> {
+    /// The faults as they struck, the marks and the series.
+    pub fn leave(self) -> (Vec<Blow>, Vec<Mark>, Vec<Flow>) {
+        (self.blows, self.marks, self.series)
+    }
+
+    fn undo(&mut self, is_wanted: impl Fn(FaultKind) -> bool) {
         for kind in self.game.fleet.undoings().into_iter().filter(|kind| is_wanted(*kind)) {
             self.game
                 .note(format!("the trace left a fault standing, so the run ended with a {kind:?}"));
-            self.strike(&Action { at: Duration::ZERO, kind, fraction: 0.0, machines: 0 })?;
+            self.strike(&Action { at: Duration::ZERO, kind, fraction: 0.0, machines: 0 });
         }
-        Ok(())
     }
 
     /// Returns how many nodes it struck.
-    fn strike(&mut self, &Action { kind, fraction, machines, .. }: &Action) -> Result<usize> {
+    fn strike(&mut self, &Action { kind, fraction, machines, .. }: &Action) -> usize {
         let (game, before) = (self.game, (now(), self.game.fleet.roster()));
         let struck = match machines {
-            0 => game.fleet.fault(kind, fraction)?,
-            count => game.fleet.strike_machines(kind, count)?,
+            0 => game.fleet.fault(kind, fraction),
+            count => game.fleet.strike_machines(kind, count),
         };
+        let Some(struck) = game.failures.unless_failed(&format!("a {kind:?}"), struck) else {
+            return 0;
+        };
+        self.update_seeds();
         game.troupe.set_conditions(&game.fleet.conditions());
         let count = struck.nodes.len();
         self.follow_up(kind, struck, before, machines > 0);
-        Ok(count)
+        count
+    }
+
+    fn update_seeds(&self) {
+        let seeds = self.game.fleet.current_network().seeds;
+        *self.game.seeds() = seeds;
     }
 
     fn follow_up(
@@ -243,11 +286,15 @@ impl<'a> Director<'a> {
         thread::sleep(POLL_PERIOD.min(time - now()));
     }
 
-    /// A thread that has died ends every wait.
+    /// The run's limit ends every wait, and so does the end of the wallets.
     fn wait_while(&mut self, mut is_waiting: impl FnMut() -> bool) {
         let game = self.game;
-        while is_waiting() && !game.witnesses.iter().any(|it| it.is_closed()) {
+        while is_waiting()
+            && !game.limit.has_passed()
+            && !game.witnesses.iter().all(|it| it.is_closed())
+        {
             thread::sleep(POLL_PERIOD);
+            self.update_seeds();
             for (kind, struck) in game.fleet.take_outages() {
                 self.follow_up(kind, struck, (now(), game.fleet.roster()), true);
             }
@@ -288,11 +335,13 @@ impl<'a> Director<'a> {
         if flow.final_ms.is_none() {
             unsettled.iter().take(UNSETTLED_SHOWN).for_each(|flaw| eprintln!("          {flaw}"));
         }
+        let behind = Some(game.troupe.history_behind()).filter(|parts| *parts > 0);
+        let behind = behind.map(|parts| format!(", {parts} parts of the history to come"));
         let waits = flow
             .final_ms
             .map(|it| format!(", p50 {:.0} p99 {:.0} max {:.0} ms", it.p50, it.p99, it.max));
         eprintln!(
-            "{:6.1} s  {finished} final, {} waiting{}; {} spends, {} members, {} unsettled, {} probes",
+            "{:6.1} s  {finished} final, {} waiting{}; {} spends, {} members, {} unsettled, {} probes{}",
             (tally.at - game.start).as_secs_f64(),
             flow.backlog,
             waits.unwrap_or_default(),
@@ -300,6 +349,7 @@ impl<'a> Director<'a> {
             game.fleet.roster().live().len(),
             unsettled.len(),
             game.probes.load(Ordering::SeqCst),
+            behind.unwrap_or_default(),
         );
         if !game.is_ending.load(Ordering::SeqCst) {
             self.series.push(flow);

@@ -10,13 +10,17 @@ use std::{
 };
 
 use futures_channel::mpsc::UnboundedSender;
+use thistle_client::spare_inbox;
 use thistle_fleet::{Fleet, Usage};
-use thistle_money::WalletAddress;
+use thistle_log::Keys;
+use thistle_money::{Address, WalletAddress, WalletKeys};
+use thistle_overlay::Peer;
 use thistle_protocol::Time;
 
 use super::{
     cast::Cast,
     cells::Survey,
+    mishaps::{Failures, Limit},
     saved::Saved,
     score::Score,
     stalls::{Breaches, Stall},
@@ -39,6 +43,10 @@ pub struct Game {
     pub start: Time,
     /// How long to wait for anything before giving up.
     pub patience: Duration,
+    pub limit: Limit,
+    pub failures: Failures,
+    /// Those of an up-to-date network file. The fleet can be too busy to ask in time for a cue.
+    pub seeds: Mutex<Vec<Peer>>,
     pub saved: Arc<Saved>,
     pub troupe: Troupe,
     /// On the main side and on the far side of any partition.
@@ -46,7 +54,7 @@ pub struct Game {
     pub score: Mutex<Score>,
     /// No more payments are offered once so many are waiting.
     pub backlog_limit: usize,
-    /// That has happened.
+    /// That has happened, the limit has passed, or all wallets have ended.
     pub is_cut_short: AtomicBool,
     /// What each thread of wallets had used at each mark.
     pub wallet_usage: Mutex<BTreeMap<usize, Vec<Usage>>>,
@@ -82,6 +90,23 @@ impl Game {
 
     pub fn address(&self, wallet: u32) -> WalletAddress {
         self.cast[&wallet].keys.address(self.fleet.network().id())
+    }
+
+    /// Where its log lies.
+    pub fn homes(&self, wallet: u32) -> [Address; 3] {
+        let (part, network) = (&self.cast[&wallet], self.fleet.network().id());
+        let secret = WalletKeys::from_seed(&part.seed.0).view().derive("thistle/log", &network);
+        Keys { secret, owner: part.keys.spend, signer: None }.homes()
+    }
+
+    /// Its inbox, and the spare one.
+    pub fn inboxes(&self, wallet: u32) -> [Address; 2] {
+        let inbox = self.address(wallet).inbox_key();
+        [inbox, spare_inbox(&inbox).1].map(|key| Address::of(&key))
+    }
+
+    pub fn seeds(&self) -> MutexGuard<'_, Vec<Peer>> {
+        self.seeds.lock().expect("no holder panics")
     }
 
     /// Tells the thread that plays `wallet`.

@@ -5,11 +5,17 @@ mod bystanders;
 mod cast;
 mod cells;
 mod cheat;
+mod classes;
+mod closures;
 mod conductor;
 mod course;
 mod director;
+mod dossier;
 mod flood;
 mod game;
+mod largest;
+mod mishaps;
+mod performance;
 mod prologue;
 mod real;
 mod report;
@@ -28,16 +34,15 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::{Arc, Mutex, mpsc},
-    thread::{self, JoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use futures_channel::mpsc::unbounded;
-use rand::seq::SliceRandom;
 use rustix::thread::CpuSet;
-use thistle_fleet::{Fleet, Plan, Side};
+use thistle_fleet::{Fleet, Plan};
 use thistle_history::{FaultKind, check_lines};
 use thistle_overlay::Quorum;
 use thistle_runtime::now;
@@ -45,22 +50,18 @@ use thistle_runtime::now;
 use self::{
     audit::Auditor,
     cast::Cast,
-    course::Course,
-    director::Director,
+    dossier::Dossier,
     game::{Game, LEAD},
+    mishaps::{Failures, Limit, present},
+    performance::Performers,
     real::RealWallets,
-    report::{Costs, Figures, Report},
+    report::{Measured, Report},
     score::Score,
     scribe::Scribe,
     troupe::Troupe,
 };
-use crate::wallets::Cue;
+use crate::wallets::{Cue, remote::Inboxes};
 use thistle_lab::trace::{Action, Trace};
-
-/// How long the last look at one wallet or spend may take.
-const CHECK_LIMIT: Duration = Duration::from_secs(30);
-/// Keeps each cue far below the limit on a line.
-const KEYS_PER_CUE: usize = 10_000;
 
 /// Options of `run`.
 #[derive(clap::Args)]
@@ -134,6 +135,15 @@ pub struct Args {
     /// Have that audit follow the run from its start, so that it finishes soon after.
     #[arg(long)]
     follow_audit: bool,
+    /// Run that audit at this `thistle-lab site`, not here.
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "follow_audit")]
+    audit_site: Option<SocketAddr>,
+    /// Write each stage's figures in this folder as it ends, and at the end every stall and long wait.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// So long after this command began, offer and await no more, and go on to the last checks. That is a violation.
+    #[arg(long)]
+    limit_s: Option<u32>,
     /// Write network.toml and genesis.bin in this folder, for `thistle health` and `thistle audit` on this machine.
     #[arg(long, value_name = "DIR")]
     publish: Option<PathBuf>,
@@ -157,6 +167,11 @@ impl Args {
 /// Clap would take a bare `Vec` to mean that the option repeats.
 pub type Addresses = Vec<SocketAddr>;
 
+fn address(name: &str) -> Result<SocketAddr> {
+    let found = name.to_socket_addrs().ok().and_then(|mut found| found.next());
+    found.with_context(|| format!("{name:?} is not a known HOST:PORT"))
+}
+
 pub fn addresses(text: &str) -> Result<Addresses> {
     let list = match text.strip_prefix('@') {
         Some(path) => {
@@ -164,14 +179,8 @@ pub fn addresses(text: &str) -> Result<Addresses> {
         }
         None => text.to_owned(),
     };
-    let resolve = |name: &str| {
-        name.to_socket_addrs()
-            .ok()
-            .and_then(|mut found| found.next())
-            .with_context(|| format!("{name:?} is not a known HOST:PORT"))
-    };
     let found =
-        list.replace(',', " ").split_whitespace().map(resolve).collect::<Result<Addresses>>()?;
+        list.replace(',', " ").split_whitespace().map(address).collect::<Result<Addresses>>()?;
     ensure!(!found.is_empty(), "it names no site");
     Ok(found)
 }
@@ -187,6 +196,12 @@ fn milliseconds(text: &str) -> Result<Duration> {
 pub fn run(args: &Args) -> Result<Report> {
     let began = Instant::now();
     let say = |news: Arguments| eprintln!("after {:.0?}: {news}", began.elapsed());
+    let (limit, dossier) = (Limit::after(args.limit_s), args.out.as_deref().map(Dossier::open));
+    let (dossier, mut absent_sites) = (dossier.transpose()?, Vec::new());
+    let node_sites = present(&args.sites.concat(), &mut absent_sites)?;
+    let wallet_sites = present(&args.wallet_sites.concat(), &mut absent_sites)?;
+    let busy_sites = present(&args.busy_sites.concat(), &mut absent_sites)?;
+    present(args.audit_site.as_slice(), &mut absent_sites)?;
     let trace =
         Trace::read(crate::open(&args.trace)?).with_context(|| args.trace.display().to_string())?;
     ensure!(
@@ -198,15 +213,14 @@ pub fn run(args: &Args) -> Result<Report> {
     let struck = trace.faults.iter().filter(|it| !is_final(it)).map(|it| it.machines).max();
     let (machines, shared) = (destroyed + struck.unwrap_or_default(), args.machines.unwrap_or(0));
     ensure!(
-        machines <= args.sites.concat().len().max(shared.into()),
+        machines <= node_sites.len().max(shared.into()),
         "the trace strikes whole machines: give at least {machines} with --site or --machines"
     );
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(2, 16), usize::from);
     ensure!(!args.provider || machines > 0, "a provider needs a trace that strikes machines");
-    let shared_threads = threads * args.wallet_sites.concat().len().max(1);
-    let (cast, mut outputs) =
-        cast::cast(&trace, args.seed, shared_threads, args.busy_sites.concat().len())?;
+    let shared_threads = threads * wallet_sites.len().max(1);
+    let (cast, mut outputs) = cast::cast(&trace, args.seed, shared_threads, busy_sites.len())?;
     outputs.extend((0..trace.floods.len()).map(flood::funds));
     let real = args.real_wallets.then(|| RealWallets::plan(args, &mut outputs)).transpose()?;
     let flood_cores = if trace.floods.is_empty() { None } else { flood::reserve_cores()? };
@@ -226,7 +240,7 @@ pub fn run(args: &Args) -> Result<Report> {
         is_aged: args.aged,
         has_outsiders: args.real_wallets || args.publish.is_some(),
         directory: args.directory(),
-        sites: args.sites.concat(),
+        sites: node_sites,
         machines: shared.into(),
         doomed_sites: machines,
         provider: if args.provider { 0..machines } else { trace.provider.clone().unwrap_or(0..0) },
@@ -242,54 +256,65 @@ pub fn run(args: &Args) -> Result<Report> {
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
     say(format_args!("{nodes} nodes are sealed; playing {} payments", trace.payments.len()));
-    let company = Company { cast, threads, real };
-    let figures = play(args, trace, company, &fleet, &scribe, flood_cores);
+    let shared = wallet_sites.into_iter().map(|site| (site, threads));
+    let sites = shared.chain(busy_sites.into_iter().map(|site| (site, 1))).collect();
+    let company = Company { cast, threads, sites, real, flood_cores };
+    let measured = play(args, trace, company, &fleet, &scribe, (limit, dossier.as_ref()));
     fleet.stop();
-    scribe.finish()?;
-    let (figures, course, real_wallets) = figures?;
-    if !args.sites.is_empty() {
-        // The check of a large history takes many minutes, and could run out of memory.
-        say(format_args!(
-            "unchecked: {}",
-            serde_json::to_string(&(&figures, &course, &real_wallets))?
-        ));
-    }
-    say(format_args!("the nodes are stopped; checking the history"));
+    let written = scribe.finish();
+    let measured = Measured { absent_sites, ..measured? };
+    // The check of a large history takes many minutes, and could run out of memory.
+    dossier.iter().try_for_each(|it| it.write("unchecked.json", [&measured]))?;
+    written?;
+    say(format_args!("checking the history"));
     let mut verdict = check_lines(crate::open(history)?)?;
     say(format_args!("{} events are checked", verdict.events));
     verdict.examples.iter().for_each(|violation| eprintln!("violation: {violation}"));
-    if let Some(violation) = real_wallets.as_ref().and_then(|it| it.violation.as_ref()) {
+    if let Some(violation) = measured.real_wallets.as_ref().and_then(|it| it.violation.as_ref()) {
         eprintln!("violation: real wallets: {violation}");
         verdict.violations += 1;
     }
-    Ok(Report { verdict, figures, course, real_wallets })
+    verdict.violations += measured.failures.len() as u64;
+    Ok(Report { verdict, measured })
 }
 
-/// The wallets of a run.
+/// The clients of a run.
 struct Company {
     cast: Cast,
     threads: usize,
+    /// Each with its number of threads.
+    sites: Vec<(SocketAddr, usize)>,
     real: Option<RealWallets>,
+    flood_cores: Option<CpuSet>,
 }
 
 fn play(
     args: &Args,
     trace: Trace,
-    Company { cast, threads, real }: Company,
+    Company { cast, threads, sites, real, flood_cores }: Company,
     fleet: &Fleet,
     scribe: &Scribe,
-    flood_cores: Option<CpuSet>,
-) -> Result<(Figures, Course, Option<thistle_bench::real::Report>)> {
+    (limit, dossier): (Limit, Option<&Dossier>),
+) -> Result<Measured> {
     args.publish.iter().try_for_each(|folder| audit::publish(fleet, folder))?;
-    let (auditor, (sender, tidings)) = (Auditor::start(args, fleet), mpsc::channel());
-    let shared = args.wallet_sites.concat().into_iter().map(|site| (site, threads));
-    let sites = shared.chain(args.busy_sites.concat().into_iter().map(|site| (site, 1)));
-    let troupe = Troupe::start(fleet, &Vec::from_iter(sites), threads, &sender)?;
+    let ((sender, tidings), failures) = (mpsc::channel(), Failures::default());
+    let (auditor, audit_news) = Auditor::start(args, fleet).unzip();
+    let (sightings, parts) = (scribe.sightings.clone(), scribe.parts.clone());
+    let inboxes = Inboxes { tidings: sender.clone(), sightings, parts, pulls: Arc::default() };
+    let troupe =
+        Troupe::start(fleet, &sites, threads, args.audit_site.zip(audit_news.flatten()), inboxes);
     let opened = if args.genesis_coins {
         HashSet::new()
     } else {
         let began = Instant::now();
-        let payers = prologue::give_parents(&trace, &cast, fleet, &troupe, &tidings)?;
+        let payers = prologue::give_parents(
+            &trace,
+            &cast,
+            fleet,
+            &troupe,
+            (&sender, &tidings),
+            (limit, &failures),
+        )?;
         eprintln!("{} payers got coins with parents in {:.0?}", payers.len(), began.elapsed());
         payers
     };
@@ -305,6 +330,9 @@ fn play(
         fleet: fleet.clone(),
         start: now() + LEAD,
         patience: Duration::from_secs(args.patience_s),
+        limit,
+        failures,
+        seeds: fleet.current_network().seeds.into(),
         saved: Arc::clone(&scribe.saved),
         troupe,
         witnesses: [near, far],
@@ -323,66 +351,14 @@ fn play(
         .unknown_fields
         .iter()
         .for_each(|field| game.note(format!("the trace's field {field:?} means nothing here")));
-    let conductor = spawn(&game, move |game| {
-        let ending = conductor::conduct(&game, opened, &tidings);
-        eprintln!("{:6.1} s  the wallets have ended", (now() - game.start).as_secs_f64());
-        game.witnesses.iter().for_each(|witness| witness.close_channel());
-        ending
-    });
-    let witnesses = [(Side::Main, near_errands), (Side::Far, far_errands)]
-        .map(|(side, errands)| spawn(&game, move |game| witness::serve(game, side, errands)));
-    let floods: Vec<_> = (flood_keys.into_iter().enumerate())
-        .map(|(index, keys)| spawn(&game, move |game| flood::pour(&game, index, keys, flood_cores)))
-        .collect();
-
-    let survey = game.trace.provider.is_some().then(|| spawn(&game, cells::survey));
-
-    let real = real.map(|real| spawn(&game, move |game| real.play(&game)));
-
-    let mut director = Director::new(&game, args.beyond_premise, before);
-    director.play()?;
-    game.troupe.cue_all(|| Cue::Intermission);
-    director.await_probes()?;
-    let real = real.map(join).transpose()?;
-    order_checks(&game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
-    let audit = auditor.finish(&game)?;
-    join(conductor)?;
-    witnesses.into_iter().chain(floods).chain(survey).try_for_each(join)?;
-    report::record_payments(&game);
-    let Director { blows, marks, series, .. } = director;
-    let (last, wallets) = (marks.len() - 1, threads::totals(&game));
-    let costs = Costs {
-        end: marks[last].tally.at,
-        spends: marks[last].tally.spends - marks[0].tally.spends,
-        spends_before: marks[0].tally.spends,
-        node_cpu: marks[last].nodes.since(&marks[0].nodes).cpu,
-        wallet_cpu: wallets[last].since(&wallets[0]).cpu,
-        nodes: fleet.usage()?,
+    let performers = Performers {
+        opened,
+        tidings,
+        errands: [near_errands, far_errands],
+        flood_keys,
+        flood_cores,
+        real,
+        auditor,
     };
-    let course = Course::of(&game, &marks, series, &blows);
-    Ok((Figures::of(&game, &costs, blows, audit), course, real))
-}
-
-fn order_checks(game: &Game, budget: Option<Duration>) {
-    let (mut saved, threads) = (game.saved.to_read_back(), game.troupe.threads());
-    saved.shuffle(&mut rand::rng());
-    eprintln!("checking the balances, and reading back {} spends", saved.len());
-    for (keys, thread) in
-        saved.chunks(saved.len().div_ceil(threads).clamp(1, KEYS_PER_CUE)).zip((0..threads).cycle())
-    {
-        game.troupe.cue(thread, Cue::ReadBack(keys.to_vec()));
-    }
-    game.troupe.cue_all(|| Cue::Finish { limit: CHECK_LIMIT.min(game.patience), budget });
-}
-
-fn spawn<T: Send + 'static>(
-    game: &Arc<Game>,
-    work: impl FnOnce(Arc<Game>) -> T + Send + 'static,
-) -> JoinHandle<T> {
-    let game = Arc::clone(game);
-    thread::spawn(move || work(game))
-}
-
-fn join<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
-    thread.join().map_err(|_| anyhow!("a thread of clients panicked"))?
+    performance::perform(args, &game, performers, before, dossier)
 }

@@ -1,6 +1,6 @@
 //! The report of a run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use serde::Serialize;
 use thistle_fleet::{Kinds, Percentiles, Usage};
@@ -9,16 +9,29 @@ use thistle_lab::trace::Payment;
 use thistle_overlay::Prefix;
 use thistle_protocol::Time;
 
-use super::{bystanders::Floods, course::Course, game::Game, stalls::Excuses};
+use super::{audit::Audited, bystanders::Floods, course::Course, game::Game, stalls::Excuses};
 
 /// Payments that fall due this soon after a fault are also reported apart.
 const AFTERMATH: Duration = Duration::from_secs(5);
+const FROZEN_SHOWN: usize = 100;
 
 /// What the history shows, and what was measured. A figure that does not apply is null.
 #[derive(Serialize)]
 pub struct Report {
     #[serde(flatten)]
     pub verdict: Verdict,
+    #[serde(flatten)]
+    pub measured: Measured,
+}
+
+/// All that needs no check of the history.
+#[derive(Serialize)]
+pub struct Measured {
+    /// Of the lab itself. Each is a violation.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub failures: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absent_sites: Vec<SocketAddr>,
     #[serde(flatten)]
     pub figures: Figures,
     #[serde(flatten)]
@@ -50,14 +63,26 @@ pub struct Figures {
     wallets_checked: usize,
     wallets_synced: usize,
     spends_reread: usize,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    audit: Option<thistle_audit::Audit>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    frozen_wallets: Vec<Frozen>,
+    #[serde(flatten)]
+    audit: Audited,
     faults: Vec<Blow>,
     notes: Vec<String>,
 }
 
-/// One fault, as it really struck.
+/// A wallet that ended with frozen coins.
 #[derive(Serialize)]
+pub struct Frozen {
+    wallet: u32,
+    amount: u64,
+    /// Otherwise it may still have gone by an old list of stalled cells.
+    has_synced: bool,
+    is_excused: bool,
+}
+
+/// One fault, as it really struck.
+#[derive(Clone, Serialize)]
 pub struct Blow {
     pub at_s: f64,
     pub kind: FaultKind,
@@ -85,15 +110,18 @@ pub fn is_in_aftermath(faults: &[Blow], payment: &Payment) -> bool {
     before.last().is_some_and(|fault| at_s - fault.at_s <= AFTERMATH.as_secs_f64())
 }
 
-/// Adds each payment's fate to the history, and the balances that have frozen coins.
-pub fn record_payments(game: &Game) {
+/// Adds each payment's fate to the history, and the balances that have frozen coins. Returns some of
+/// those, the unexcused first.
+pub fn record_payments(game: &Game) -> Vec<Frozen> {
     let (excuses, mut score) = (Excuses::of(game), game.score());
-    for (mut event, frozen) in std::mem::take(&mut score.frozen_balances) {
+    score.mark_lost(&game.trace, &game.cast);
+    let mut frozen = Vec::new();
+    for (mut event, amount, has_synced) in std::mem::take(&mut score.frozen_balances) {
         game.note("a wallet ended with frozen coins".to_owned());
-        if let Event::Balance { wallet, spendable, .. } = &mut event
-            && excuses.cover_frozen_coins(*wallet)
-        {
-            *spendable += frozen;
+        if let Event::Balance { wallet, spendable, .. } = &mut event {
+            let is_excused = excuses.cover_frozen_coins(*wallet);
+            *spendable += if is_excused { amount } else { 0 };
+            frozen.push(Frozen { wallet: *wallet, amount, has_synced, is_excused });
         }
         game.fleet.record(event);
     }
@@ -112,6 +140,9 @@ pub fn record_payments(game: &Game) {
             owed,
         });
     }
+    frozen.sort_by_key(|it| it.is_excused);
+    frozen.truncate(FROZEN_SHOWN);
+    frozen
 }
 
 impl Figures {
@@ -119,7 +150,7 @@ impl Figures {
         game: &Game,
         costs: &Costs,
         faults: Vec<Blow>,
-        audit: Option<thistle_audit::Audit>,
+        (audit, frozen_wallets): (Audited, Vec<Frozen>),
     ) -> Self {
         let (trace, score) = (&game.trace, game.score());
         let all = || 0..score.payments.len();
@@ -174,6 +205,7 @@ impl Figures {
             wallets_checked: score.wallets_checked,
             wallets_synced: score.wallets_synced,
             spends_reread: score.spends_reread,
+            frozen_wallets,
             audit,
             faults,
             notes: notes
@@ -192,6 +224,11 @@ impl Figures {
 pub fn shares(kinds: Kinds, per: f64) -> BTreeMap<String, f64> {
     let share = |(name, count)| Some((name, ratio(count as f64, per).filter(|it| *it > 0.0)?));
     kinds.into_iter().filter_map(share).collect()
+}
+
+/// From `start`, to the millisecond. It may be negative.
+pub fn seconds(start: Time, at: Time) -> f64 {
+    ((at.0 as i64 - start.0 as i64) / 1000) as f64 / 1000.0
 }
 
 pub fn ratio(amount: f64, per: f64) -> Option<f64> {

@@ -1,25 +1,30 @@
 //! The keys whose spends a client has seen saved.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     sync::{RwLock, RwLockReadGuard},
 };
 
 use thistle_crypto::PublicKey;
-use thistle_history::Write;
 use thistle_money::OneTimeKey;
 use thistle_overlay::{Position, Roster};
 use thistle_protocol::position_of;
 
 use super::bystanders::Parents;
+use crate::wallets::{Operation, SavedSpend, Sighting};
 
 /// With so many, a shelf is about one zone of a fleet of 40,000.
 const SHELF_BITS: u32 = 12;
+/// They take about 100 MB.
+const MAX_SLOW_OPERATIONS: usize = 1_000_000;
 
 pub struct Saved {
     keys: RwLock<Vec<OneTimeKey>>,
     /// Places in `keys`, by the first bits of their addresses.
     shelves: RwLock<Vec<Vec<u32>>>,
+    /// Where the settle of each lies.
+    settles: RwLock<HashMap<PublicKey, Position>>,
+    slow: RwLock<Vec<Operation>>,
     keeps_parents: bool,
     parents: RwLock<Parents>,
     /// Keys that signed twice and have no saved settle. Nothing shows an audit which spend was saved.
@@ -35,8 +40,8 @@ fn shelf(position: Position) -> usize {
 impl Saved {
     pub fn new(keeps_parents: bool) -> Self {
         let shelves = vec![Vec::new(); 1 << SHELF_BITS].into();
-        let (keys, parents, contested, settled_first) = Default::default();
-        Self { keys, shelves, keeps_parents, parents, contested, settled_first }
+        let (keys, settles, slow, parents, contested, settled_first) = Default::default();
+        Self { keys, shelves, settles, slow, keeps_parents, parents, contested, settled_first }
     }
 
     pub fn keeps_parents(&self) -> bool {
@@ -67,23 +72,44 @@ impl Saved {
         keys
     }
 
-    pub fn note_settle(&self, key: &PublicKey, is_listed: bool) {
-        self.settled_first.write().expect("no holder panics").extend((!is_listed).then_some(*key));
-        self.contested.write().expect("no holder panics").remove(key);
+    pub fn settle_of(&self, key: &PublicKey) -> Option<Position> {
+        self.settles.read().expect("no holder panics").get(key).copied()
     }
 
-    pub fn push(&self, write: Write) {
-        let (key, parents) = (OneTimeKey(write.key), write.coin.parents);
-        self.settled_first.write().expect("no holder panics").remove(&key.0);
+    pub fn slow_operations(&self) -> RwLockReadGuard<'_, Vec<Operation>> {
+        self.slow.read().expect("no holder panics")
+    }
+
+    pub fn note(&self, sighting: Sighting) {
+        match sighting {
+            Sighting::Saved(spend) if self.settle_of(&spend.key).is_none() => self.push(spend),
+            Sighting::Saved(_) => {}
+            Sighting::Settled(key) => {
+                let first = self.settle_of(&key).is_none().then_some(key);
+                self.settled_first.write().expect("no holder panics").extend(first);
+                self.contested.write().expect("no holder panics").remove(&key);
+            }
+            Sighting::Slow(operation) => {
+                let mut slow = self.slow.write().expect("no holder panics");
+                if slow.len() < MAX_SLOW_OPERATIONS {
+                    slow.push(operation);
+                }
+            }
+        }
+    }
+
+    fn push(&self, SavedSpend { key, settle, is_honest, parents, inputs, outputs }: SavedSpend) {
+        self.settles.write().expect("no holder panics").insert(key, settle);
+        self.settled_first.write().expect("no holder panics").remove(&key);
         let mut contested = self.contested.write().expect("no holder panics");
-        contested.retain(|key| !parents.contains(key));
-        contested.extend((!write.honest).then_some(key.0));
+        parents.iter().for_each(|parent| _ = contested.remove(parent));
+        contested.extend((!is_honest).then_some(key));
         if self.keeps_parents {
             let mut known = self.parents.write().expect("no holder panics");
-            let inputs = Vec::from_iter(write.inputs.iter().map(|(key, _)| *key));
-            known.extend(write.outputs.iter().flatten().map(|(key, _)| (*key, inputs.clone())));
-            known.insert(key.0, parents);
+            known.extend(outputs.into_iter().map(|output| (output, inputs.clone())));
+            known.insert(key, parents);
         }
+        let key = OneTimeKey(key);
         let place = {
             let mut keys = self.keys.write().expect("no holder panics");
             keys.push(key);

@@ -2,10 +2,11 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::{BTreeSet, BinaryHeap, HashMap},
     time::Duration,
 };
 
+use super::cast::Cast;
 use crate::wallets::{Label, Milestones};
 
 use thistle_history::Event;
@@ -25,6 +26,8 @@ pub struct Progress {
     pub finished: Option<Time>,
     /// The run has ended without it, and it may be waiting for a stalled cell.
     pub is_excused: bool,
+    /// The thread of its payer or of a recipient was lost before it was final.
+    pub is_lost: bool,
     /// Of its last transaction.
     pub milestones: Option<Milestones>,
     /// The coins that its recipients were credited.
@@ -43,6 +46,7 @@ struct Account {
     in_doubt: i128,
 }
 
+#[derive(Default)]
 pub struct Score {
     pub payments: Vec<Progress>,
     scheduled: BinaryHeap<Reverse<Time>>,
@@ -59,8 +63,10 @@ pub struct Score {
     pub spends_reread: usize,
     /// Each coin that a wallet has shown as received.
     pub credits: Vec<(OneTimeKey, u32)>,
-    /// The balances of wallets that ended with frozen coins, each with the amount that it leaves out.
-    pub frozen_balances: Vec<(Event, u64)>,
+    /// The balances of wallets that ended with frozen coins, each with the amount that it leaves out,
+    /// and whether its wallet had finished its last sync.
+    pub frozen_balances: Vec<(Event, u64, bool)>,
+    pub lost_threads: BTreeSet<usize>,
     /// Threads whose phones are all closed for good.
     pub threads_put_away: usize,
     /// Whether one recipient of each double spend has been paid.
@@ -76,21 +82,8 @@ impl Score {
         };
         Self {
             payments: trace.payments.iter().map(progress).collect(),
-            scheduled: BinaryHeap::new(),
-            due: 0,
-            finished: 0,
-            backlog_max: 0,
-            last_progress: Time(0),
-            recent: Vec::new(),
-            cold_verifications: Vec::new(),
-            wallets_checked: 0,
-            wallets_synced: 0,
-            spends_reread: 0,
-            credits: Vec::new(),
-            frozen_balances: Vec::new(),
-            threads_put_away: 0,
             cheats_paid: vec![false; trace.double_spends.len()],
-            accounts: HashMap::new(),
+            ..Self::default()
         }
     }
 
@@ -172,10 +165,24 @@ impl Score {
             .unwrap_or_default()
     }
 
+    /// Marks the unfinished payments that the lost threads have a part in.
+    pub fn mark_lost(&mut self, trace: &Trace, cast: &Cast) {
+        if self.lost_threads.is_empty() {
+            return;
+        }
+        let is_lost = |wallet: u32| self.lost_threads.contains(&cast[&wallet].thread);
+        for (payment, progress) in trace.payments.iter().zip(&mut self.payments) {
+            progress.is_lost = (progress.finished.is_none() || progress.saved.is_none())
+                && (is_lost(payment.from) || payment.to.iter().any(|to| is_lost(to.0)));
+        }
+    }
+
     /// Whether a payment fell due, and its payer has or had the money for it.
     pub fn is_owed(&self, trace: &Trace, index: usize) -> bool {
         let progress = &self.payments[index];
-        progress.due.is_some() && progress.unpaid <= self.funds(trace, trace.payments[index].from)
+        progress.due.is_some()
+            && !progress.is_lost
+            && progress.unpaid <= self.funds(trace, trace.payments[index].from)
     }
 
     /// The indices of the payments that are not final.

@@ -29,7 +29,7 @@ const SEARCH: usize = 1000;
 /// A read that has no quorum after this long counts as stalled.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Stall {
     at_s: f64,
     groups_beyond_premise: usize,
@@ -42,9 +42,10 @@ pub struct Stall {
 }
 
 /// The groups that faults pushed beyond the premise, in the order in which that was noticed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Breaches(Vec<Breach>);
 
+#[derive(Clone)]
 struct Breach {
     noticed: Time,
     roster: Arc<Roster>,

@@ -36,12 +36,17 @@ struct Work {
     receipts: usize,
 }
 
-/// What all threads together had used at each mark.
-pub fn totals(game: &Game) -> Vec<Usage> {
-    let add = |sum: Vec<Usage>, more: Vec<Usage>| {
-        sum.iter().zip(&more).map(|(sum, more)| sum.plus(more)).collect()
-    };
-    game.wallet_usage().values().cloned().reduce(add).unwrap_or_default()
+/// What a thread had used at a mark. One that has not told of that yet, or is lost, has used no more.
+fn used_at(told: Option<&Vec<Usage>>, mark: usize) -> Usage {
+    told.and_then(|it| it.get(mark).or(it.last())).cloned().unwrap_or_default()
+}
+
+/// What all threads together had used at each of so many marks.
+pub fn totals(game: &Game, marks: usize) -> Vec<Usage> {
+    let usage = game.wallet_usage().clone();
+    let total =
+        |mark| usage.values().fold(Usage::default(), |sum, it| sum.plus(&used_at(Some(it), mark)));
+    (0..marks).map(total).collect()
 }
 
 /// The worst threads for these `payments`, which fell due in the `length` from `mark` to the next.
@@ -63,9 +68,9 @@ pub fn worst(
             (work.sends, work.receipts) = (work.sends + sends, work.receipts + receipts);
         }
     }
-    let usage = game.wallet_usage();
+    let usage = game.wallet_usage().clone();
     let describe = |(thread, (late, work)): (usize, (_, BTreeMap<u32, Work>))| {
-        let used = usage[&thread][mark + 1].since(&usage[&thread][mark]);
+        let used = used_at(usage.get(&thread), mark + 1).since(&used_at(usage.get(&thread), mark));
         let share = |time: Duration| percent(time.as_secs_f64(), length.as_secs_f64());
         let (wallets, mut busiest) = (work.len(), Vec::from_iter(work.into_values()));
         busiest.sort_by_key(|it| Reverse(it.sends + it.receipts));

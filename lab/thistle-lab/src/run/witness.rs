@@ -29,6 +29,8 @@ use super::{
 const REPAIR_SAMPLE: usize = 128;
 /// How many saved spends around the nodes are looked at to find each half of that sample.
 const REPAIR_SEARCH: usize = 20_000;
+/// Of the nodes that a repair waits for, so many are looked at in one turn, since other probes wait meanwhile.
+const NODES_PER_LOOK: usize = 256;
 /// While faults strike, a saved spend is read this often.
 const READ_PERIOD: Duration = Duration::from_millis(50);
 /// The pause between rounds of a burn's probe and of a repair's, which asks far more.
@@ -234,9 +236,11 @@ async fn time_repair(game: &Game, client: &Client, change: &Change) {
     let mut misplaced = nodes.clone();
     while !misplaced.is_empty() && client.now() - *at <= limit {
         client.sleep(BURN_PAUSE).await;
-        misplaced.retain(|node| {
+        let mut next = Vec::from_iter(misplaced.drain(..misplaced.len().min(NODES_PER_LOOK)));
+        next.retain(|node| {
             !is_in_place(node) && !game.fleet.roster().get(node).is_some_and(is_stuck)
         });
+        misplaced.extend(next);
     }
     let mut keys = sample(game, change);
     let records = keys.len();

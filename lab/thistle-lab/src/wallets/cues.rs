@@ -95,8 +95,8 @@ pub struct Milestones {
 /// What a thread of wallets tells.
 #[derive(Serialize, Deserialize)]
 pub enum Tidings {
-    /// A `PayThemselves` is done.
-    PaidThemselves,
+    /// The thread with this number has done a `PayThemselves`, but for these failures.
+    PaidThemselves(usize, Vec<String>),
     /// A `PutAway` is done.
     PutAway,
     /// The spends of a `Pay` are saved.
@@ -130,6 +130,7 @@ pub enum Tidings {
         spendable: u64,
         pending: u64,
         frozen: u64,
+        has_synced: bool,
     },
     Unreadable(OneTimeKey),
     /// How many of the last checks were made.
@@ -141,8 +142,8 @@ pub enum Tidings {
     Remark(String),
     /// What the thread with this number had used at a `Measure`.
     Used(usize, Usage),
-    /// The thread has ended.
-    Ended(Result<(), String>),
+    /// The thread with this number has ended.
+    Ended(usize, Result<(), String>),
 }
 
 /// A value that has a borsh form, as hex.

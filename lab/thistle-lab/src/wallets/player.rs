@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_channel::mpsc::UnboundedReceiver;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use thistle_client::{Client, Host, Operation, Settled};
 use thistle_crypto::Hash;
 use thistle_fleet::{Sent, Usage};
@@ -23,12 +23,14 @@ use thistle_runtime::{Driver, now};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet};
 
-use super::{Cue, Encoded, Label, Memo, Milestones, Tidings, phones::Phones, remote::Clock};
+use super::{Clock, Cue, Encoded, Label, Memo, Milestones, Tidings, phones::Phones};
 
 /// How many wallets or spends one thread checks at once, at the end.
 const CHECKS_IN_FLIGHT: usize = 256;
 /// How long one wallet may take to pay itself, on a network that has no faults yet.
 const PROLOGUE_LIMIT: Duration = Duration::from_secs(120);
+/// A thread gives up once so many of one cue's wallets have failed to.
+const MAX_PROLOGUE_FAILURES: usize = 32;
 /// How long a wallet that is being closed may take to log and clear what it has.
 const CLOSING_LIMIT: Duration = Duration::from_secs(120);
 const SYNC_PAUSE: Duration = Duration::from_millis(200);
@@ -40,7 +42,7 @@ const SHORT_CHECK_LIMIT: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Setting {
     connect: Arc<dyn Fn() -> Result<(Driver, Host)> + Send + Sync>,
-    label: u64,
+    number: usize,
     pub clock: Clock,
     tidings: Sender<Tidings>,
 }
@@ -53,6 +55,8 @@ pub struct Belongings {
 }
 
 pub struct Player {
+    /// Its thread's.
+    number: usize,
     client: Client,
     clock: Clock,
     tidings: Sender<Tidings>,
@@ -77,25 +81,27 @@ struct Holder {
 /// Plays wallets until told to finish. Its last tidings are always `Ended`.
 pub fn play(
     connect: impl Fn() -> Result<(Driver, Host)> + Send + Sync + 'static,
-    label: u64,
+    number: usize,
     clock: Clock,
     mut cues: UnboundedReceiver<Cue>,
     tidings: &Sender<Tidings>,
 ) {
-    let setting = Setting { connect: Arc::new(connect), label, clock, tidings: tidings.clone() };
+    let setting = Setting { connect: Arc::new(connect), number, clock, tidings: tidings.clone() };
     setting.end(unless_it_panics(|| {
         let (mut driver, mut host, player) = setting.player()?;
         while driver.block_on(&mut host, player.obey(&mut cues))??.is_continue() {
             let usage = Usage::of_thread(&driver).plus(&player.phones.used());
-            player.tell(Tidings::Used(label as usize, usage));
+            player.tell(Tidings::Used(number, usage));
         }
         Ok(())
     }));
 }
 
 pub fn unless_it_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work))
-        .unwrap_or_else(|_| Err(anyhow!("a thread of wallets panicked")))
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Err(anyhow!("it panicked: {}", text.or(panic.downcast_ref().copied()).unwrap_or("")))
+    })
 }
 
 /// The keys that a player has yet to read back. It collects none until it is given a list.
@@ -132,7 +138,7 @@ impl Setting {
             sent.include_this_thread();
             connect()
         });
-        let client = host.client().with_label(self.label);
+        let client = host.client().with_label(self.number as u64);
         let writes = Rc::new(RefCell::new(BTreeMap::new()));
         let spans = Rc::clone(&writes);
         host.observe(move |report| {
@@ -141,6 +147,7 @@ impl Setting {
             }
         });
         let player = Rc::new(Player {
+            number: self.number,
             saved_late,
             writes,
             phones: Phones::new(self.clone(), client.clone()),
@@ -152,9 +159,11 @@ impl Setting {
         Ok((driver, host, player))
     }
 
-    /// Tells the run that the thread has ended. An error ends the run.
+    /// Tells the run that the thread has ended.
     pub fn end(&self, ending: Result<()>) {
-        _ = self.tidings.send(Tidings::Ended(ending.map_err(|error| format!("{error:#}"))));
+        _ = self
+            .tidings
+            .send(Tidings::Ended(self.number, ending.map_err(|error| format!("{error:#}"))));
     }
 }
 
@@ -182,10 +191,12 @@ impl Player {
                     self.open(wallet, belongings, genesis_note.as_ref().map(|note| &*note.0), 0)?
                 }
                 Cue::PayThemselves { wallets, coins } => {
-                    stream::iter(wallets.into_iter().map(Ok))
-                        .try_for_each_concurrent(CHECKS_IN_FLIGHT, |it| self.pay_itself(it, coins))
-                        .await?;
-                    self.tell(Tidings::PaidThemselves);
+                    let paid = stream::iter(wallets).map(|it| self.pay_itself(it, coins));
+                    let failed = (paid.buffer_unordered(CHECKS_IN_FLIGHT))
+                        .filter_map(async |it| it.err().map(|error| format!("{error:#}")));
+                    let failed = failed.take(MAX_PROLOGUE_FAILURES).collect::<Vec<_>>().await;
+                    ensure!(failed.len() < MAX_PROLOGUE_FAILURES, failed[0].clone());
+                    self.tell(Tidings::PaidThemselves(self.number, failed));
                 }
                 Cue::Arrive { wallet, at_us, cold_seeds } => {
                     self.at(at_us, wallet, async move |player, holder| {
@@ -406,7 +417,8 @@ impl Player {
                     self.client.sleep(SYNC_PAUSE).await;
                 }
             };
-            if checks.fails(&self.client, settle).await {
+            let has_failed = checks.fails(&self.client, settle).await;
+            if has_failed {
                 self.tell(Tidings::Remark("a wallet could not finish its last sync".to_owned()));
             }
             let balance = wallet.balance();
@@ -417,6 +429,7 @@ impl Player {
                 spendable: balance.spendable.0 + balance.frozen.0 - frozen,
                 pending: balance.pending.0,
                 frozen,
+                has_synced: has_begun.get() && !has_failed,
             });
             wallet.close();
         };

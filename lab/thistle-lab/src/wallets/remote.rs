@@ -1,161 +1,181 @@
-//! Wallets on another machine: both ends of the connection, and the difference between their clocks.
+//! Wallets or the audit on another machine: what the two ends say, and the run's end.
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
-    sync::mpsc::{self, Sender},
-    thread,
+    ops::Range,
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Sender, SyncSender},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_channel::mpsc::unbounded;
+use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
-use thistle_fleet::{Conditions, Duty, Fleet, Link, Links};
-use thistle_history::{Event, Recorder};
-use thistle_protocol::{Network, Time};
-use thistle_runtime::{Driver, now};
+use thistle_fleet::{Conditions, Duty, Fleet, Link, Parcel};
+use thistle_runtime::now;
 
-use super::{Cue, Tidings};
+use super::{Clock, Cue, Sighting, Tidings, pulls::Pulls};
+use crate::auditing::AuditNews;
 
 /// The quickest of this many round trips sets a site's clock.
 const PINGS: usize = 16;
-/// Two clocks part by at most one microsecond in this many.
-const DRIFT: u64 = 10_000;
-const MAX_THREADS: usize = 256;
-
-/// Converts between this process's clock and the run's. The default is for the run's own process.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Clock {
-    /// The run's clock less this one.
-    offset_us: i64,
-    /// How wrong that could be when it was measured, and when that was by this clock.
-    doubt: Option<(u64, u64)>,
-}
-
-impl Clock {
-    pub fn local(self, run_us: u64) -> Time {
-        Time(run_us.saturating_add_signed(self.offset_us.saturating_neg()))
-    }
-
-    pub fn run_us(self, local_us: u64) -> u64 {
-        local_us.saturating_add_signed(self.offset_us)
-    }
-
-    pub fn latest_us(self, local_us: u64) -> u64 {
-        self.run_us(local_us) + self.doubt_us(local_us)
-    }
-
-    fn doubt_us(self, local_us: u64) -> u64 {
-        self.doubt
-            .map_or(0, |(doubt_us, set_us)| doubt_us + local_us.saturating_sub(set_us) / DRIFT)
-    }
-
-    /// An operation's span grows by the doubt at both ends, so that what the history shows as coming
-    /// first really did.
-    fn widen(self, event: &mut Event) {
-        let (start_us, end_us, saved_us) = match event {
-            Event::Write(write) => (
-                &mut write.start_us,
-                &mut write.end_us,
-                write.certificate.as_mut().map(|it| &mut it.at_us),
-            ),
-            Event::Settle(settle) => (
-                &mut settle.start_us,
-                &mut settle.end_us,
-                settle.certificate.as_mut().map(|it| &mut it.at_us),
-            ),
-            Event::Awaited { start_us, certificate, .. } => {
-                (start_us, &mut certificate.at_us, None)
-            }
-            Event::Read(read) => (&mut read.start_us, &mut read.end_us, None),
-            Event::Saved { at_us, .. } => return *at_us = self.latest_us(*at_us),
-            _ => return,
-        };
-        *start_us = self.run_us(*start_us).saturating_sub(self.doubt_us(*start_us));
-        saved_us
-            .into_iter()
-            .chain([end_us])
-            .for_each(|time_us| *time_us = self.latest_us(*time_us));
-    }
-}
+/// Wallets do not outlive their connection, so it bears a far longer silence than that of nodes.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
-enum Call {
+pub enum Call {
     Ping,
     Begin {
         network: String,
         clock: Clock,
-        first_label: u64,
-        threads: usize,
+        threads: Range<usize>,
         conditions: Conditions,
     },
     Conditions(Conditions),
+    /// To the site's thread with this rank.
     Cue(usize, Cue),
+    /// Follow the run with an audit. The list of genesis outputs has this length, and comes as cargo.
+    Audit(usize, #[serde(skip)] Vec<u8>),
+    EndAudit,
+    /// Send the oldest part of the history that is on offer.
+    Pull,
+    /// Record no more.
+    Close,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub enum Message {
     Pong(u64),
-    Event(Event),
-    Tidings(Tidings),
+    Tidings(Box<Tidings>),
+    Sighting(Sighting),
+    Audit(AuditNews),
+    /// One more part of the history is ready.
+    Offer,
+    /// Its length. It comes as cargo.
+    Part(usize, #[serde(skip)] Vec<u8>),
+    /// No offer follows.
+    Closed(Result<(), String>),
+}
+
+impl Parcel for Call {
+    fn cargo(&self) -> &[u8] {
+        if let Self::Audit(_, genesis) = self { genesis } else { &[] }
+    }
+}
+
+impl Parcel for Message {
+    fn cargo(&self) -> &[u8] {
+        if let Self::Part(_, part) = self { part } else { &[] }
+    }
+}
+
+/// Where the run wants what its sites send.
+#[derive(Clone)]
+pub struct Inboxes {
+    pub tidings: Sender<Tidings>,
+    pub sightings: Sender<Sighting>,
+    pub parts: SyncSender<Vec<u8>>,
+    pub pulls: Arc<Pulls>,
 }
 
 /// The run's end.
-pub struct WalletSite(Sender<Call>);
+pub struct WalletSite {
+    calls: Sender<Call>,
+    listener: Mutex<Option<JoinHandle<Result<()>>>>,
+}
 
 impl WalletSite {
-    /// Starts `threads` there. Their events go to the fleet's history.
+    /// Starts the `threads` with those numbers there, and an audit if that has somebody to tell.
     pub fn connect(
         site: SocketAddr,
-        token: &str,
         fleet: &Fleet,
-        first_label: u64,
-        threads: usize,
-        tidings: Sender<Tidings>,
+        threads: Range<usize>,
+        audit: Option<Sender<AuditNews>>,
+        inboxes: Inboxes,
     ) -> Result<Self> {
-        let mut link = Link::connect(site, token, &Duty::Wallets)?;
+        let mut link = Link::connect(site, &crate::site::token(), &Duty::Wallets)?;
         ensure!(
             fleet.conditions().outside != Some(site.ip()),
             "real wallets need an IP address that no wallet site has"
         );
-        let clocks = (0..PINGS).map(|_| measure(&mut link)).collect::<Result<Vec<_>>>()?;
-        let clock = clocks.into_iter().min_by_key(|clock| clock.doubt).unwrap_or_default();
-        link.send(&Call::Begin {
-            network: fleet.current_network().to_toml(),
-            clock,
-            first_label,
-            threads,
-            conditions: fleet.conditions(),
-        })?;
+        let clock = Clock::best((0..PINGS).map(|_| measure(&mut link)).collect::<Result<_>>()?);
+        let (network, conditions) = (fleet.current_network().to_toml(), fleet.conditions());
+        link.send(&Call::Begin { network, clock, threads: threads.clone(), conditions })?;
+        link.bear_silence(SILENCE_LIMIT)?;
         let (calls, queue) = mpsc::channel();
         thread::spawn(link.sender(queue)?);
-        let fleet = fleet.clone();
-        thread::spawn(move || {
-            let mut running = threads;
-            while running > 0 {
-                match link.receive() {
-                    Ok(Message::Event(event)) => fleet.record(event),
-                    Ok(Message::Tidings(news)) => {
-                        running -= usize::from(matches!(news, Tidings::Ended(_)));
-                        _ = tidings.send(news);
-                    }
-                    Ok(Message::Pong(_)) => {}
-                    Err(error) => {
-                        _ = tidings
-                            .send(Tidings::Ended(Err(format!("wallet site {site}: {error:#}"))));
-                        return;
-                    }
-                }
-            }
+        if audit.is_some() {
+            let genesis = fleet.genesis().to_bytes();
+            _ = calls.send(Call::Audit(genesis.len(), genesis));
+        }
+        let mut listener =
+            Listener { site, calls: calls.clone(), running: threads.collect(), audit, inboxes };
+        let listener = thread::spawn(move || {
+            let ending = listener.listen(link);
+            listener.inboxes.pulls.forget(site);
+            ending.inspect_err(|error| listener.give_up(error))
         });
-        Ok(Self(calls))
+        Ok(Self { calls, listener: Some(listener).into() })
     }
 
-    pub fn cue(&self, thread: usize, cue: Cue) {
-        _ = self.0.send(Call::Cue(thread, cue));
+    pub fn call(&self, call: Call) {
+        _ = self.calls.send(call);
     }
 
-    pub fn set_conditions(&self, conditions: Conditions) {
-        _ = self.0.send(Call::Conditions(conditions));
+    /// After [`Call::Close`], waits until the site has handed in all its history.
+    pub fn collect(&self) -> Result<()> {
+        let listener = self.listener.lock().expect("no holder panics").take();
+        listener.map_or(Ok(()), |it| it.join().map_err(|_| anyhow!("its listener panicked"))?)
+    }
+}
+
+struct Listener {
+    site: SocketAddr,
+    calls: Sender<Call>,
+    running: BTreeSet<usize>,
+    audit: Option<Sender<AuditNews>>,
+    inboxes: Inboxes,
+}
+
+impl Listener {
+    fn listen(&mut self, mut link: Link) -> Result<()> {
+        let Inboxes { tidings, sightings, parts, pulls } = &self.inboxes;
+        let (mut offered, mut is_closed) = (0_isize, false);
+        while !is_closed || offered > 0 {
+            match link.receive()? {
+                Message::Tidings(news) => {
+                    if let Tidings::Ended(thread, _) = *news {
+                        self.running.remove(&thread);
+                    }
+                    _ = tidings.send(*news);
+                }
+                Message::Sighting(sighting) => _ = sightings.send(sighting),
+                Message::Audit(news) => _ = self.audit.as_ref().map(|it| it.send(news)),
+                Message::Offer => {
+                    offered += 1;
+                    pulls.offer(self.site, &self.calls);
+                }
+                Message::Part(length, _) => {
+                    offered -= 1;
+                    _ = parts.send(link.cargo(length)?);
+                    pulls.arrived(self.site);
+                }
+                Message::Closed(Ok(())) => is_closed = true,
+                Message::Closed(Err(cause)) => bail!("it could not keep its history: {cause}"),
+                Message::Pong(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn give_up(&self, error: &anyhow::Error) {
+        let cause = format!("site {}: {error:#}", self.site);
+        for thread in &self.running {
+            _ = self.inboxes.tidings.send(Tidings::Ended(*thread, Err(cause.clone())));
+        }
     }
 }
 
@@ -163,93 +183,5 @@ fn measure(link: &mut Link) -> Result<Clock> {
     let sent_us = now().0;
     link.send(&Call::Ping)?;
     let Message::Pong(there_us) = link.receive()? else { bail!("it did not tell its time") };
-    let doubt_us = (now().0 - sent_us).div_ceil(2);
-    Ok(Clock {
-        offset_us: (sent_us + doubt_us) as i64 - there_us as i64,
-        doubt: Some((doubt_us + 1, there_us)),
-    })
-}
-
-/// The site's end. It runs wallets until the run hangs up.
-pub fn serve(mut link: Link) -> Result<()> {
-    let links = Links::default();
-    let (network, clock, first_label, threads) = loop {
-        match link.receive()? {
-            Call::Ping => link.send(&Message::Pong(now().0))?,
-            Call::Begin { network, clock, first_label, threads, conditions } => {
-                links.set(conditions);
-                break (Network::from_toml(&network)?, clock, first_label, threads);
-            }
-            Call::Conditions(_) | Call::Cue(..) => bail!("the run did not begin"),
-        }
-    };
-    ensure!(threads <= MAX_THREADS, "a site runs at most {MAX_THREADS} threads of wallets");
-    let address = SocketAddr::new(link.local_address()?.ip(), 0);
-    let (outbox, outgoing) = mpsc::channel();
-    thread::spawn(link.sender(outgoing)?);
-    let start = |label: u64| {
-        let ((cues, queue), (tidings, news)) = (unbounded(), mpsc::channel());
-        let (network, links, events, relay) =
-            (network.clone(), links.clone(), outbox.clone(), outbox.clone());
-        // A thread's tidings follow its events, so `Ended` comes after them all.
-        thread::spawn(move || news.iter().all(|it| relay.send(Message::Tidings(it)).is_ok()));
-        let connect = move || {
-            let (mut driver, host) = Driver::host_at(address, &network)?;
-            links.govern(&mut driver);
-            let (mut recorder, events) = (Recorder::new(&network), events.clone());
-            host.observe(move |report| {
-                recorder.record(report, |mut event| {
-                    clock.widen(&mut event);
-                    _ = events.send(Message::Event(event));
-                });
-            });
-            Ok((driver, host))
-        };
-        (cues, thread::spawn(move || super::play(connect, label, clock, queue, &tidings)))
-    };
-    let players: Vec<_> = (first_label..).take(threads).map(start).collect();
-    let mut finishing = 0;
-    loop {
-        match link.receive() {
-            Ok(Call::Conditions(conditions)) => links.set(conditions),
-            Ok(Call::Cue(thread, cue)) => {
-                finishing += usize::from(matches!(cue, Cue::Finish { .. }));
-                _ = players.get(thread).context("there is no such thread")?.0.unbounded_send(cue);
-            }
-            Ok(Call::Ping | Call::Begin { .. }) => bail!("the run began twice"),
-            Err(_) if finishing == threads => return Ok(()),
-            Err(error) => return Err(error.context("the run ended early")),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use thistle_crypto::PublicKey;
-    use thistle_history::{Read, ReadResult};
-
-    use super::*;
-
-    #[test]
-    fn a_remote_operation_is_widened_by_the_doubt_and_the_drift() {
-        let clock = Clock { offset_us: 5_000_000, doubt: Some((300, 0)) };
-        let (key, result) = (PublicKey([0; 32]), ReadResult::Absent);
-        let read = |start_us, end_us| {
-            Event::Read(Box::new(Read {
-                client: 0,
-                far: false,
-                group: None,
-                start_us,
-                end_us,
-                key,
-                result,
-                tx: None,
-                proof: None,
-            }))
-        };
-        let mut event = read(1_000_000, 2_000_000);
-        clock.widen(&mut event);
-        assert_eq!(event, read(6_000_000 - 400, 7_000_000 + 500));
-        assert_eq!(clock.local(clock.run_us(42)), Time(42));
-    }
+    Ok(Clock::measured(sent_us, there_us))
 }

@@ -3,11 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
-use thistle_client::spare_inbox;
 use thistle_crypto::PublicKey;
-use thistle_log::Keys;
-use thistle_money::{Address, OneTimeKey, WalletKeys};
-use thistle_overlay::{Cell, Position};
+use thistle_fleet::Shelves;
+use thistle_money::{Address, OneTimeKey};
 use thistle_protocol::position_of;
 
 use crate::run::{
@@ -15,32 +13,6 @@ use crate::run::{
     game::Game,
     score::Score,
 };
-
-/// With so many, few of a full-size fleet's stalled cells share a shelf.
-const SHELF_BITS: u32 = 14;
-
-/// Cells, shelved by their first bits, since millions of keys are looked up.
-struct Shelves(Vec<Vec<Cell>>);
-
-impl Shelves {
-    fn of(cells: &[Cell]) -> Self {
-        let mut shelves = vec![Vec::new(); 1 << SHELF_BITS];
-        for cell in cells {
-            let span = Self::place(cell.prefix().first())..=Self::place(cell.prefix().last());
-            shelves[span].iter_mut().for_each(|shelf| shelf.push(*cell));
-        }
-        Self(shelves)
-    }
-
-    fn place(position: Position) -> usize {
-        (position.0 >> (64 - SHELF_BITS)) as usize
-    }
-
-    fn hold(&self, address: &Address) -> bool {
-        let position = position_of(address);
-        self.0[Self::place(position)].iter().any(|cell| cell.contains(position))
-    }
-}
 
 /// The wallets that a stalled cell can hold up, by what it keeps of theirs.
 #[derive(Default)]
@@ -60,7 +32,8 @@ impl Excuses {
         if cells.is_empty() {
             return Self::default();
         }
-        let (cells, network) = (Shelves::of(&cells), game.fleet.network().id());
+        let cells = Shelves::from_iter(cells.into_iter().map(|cell| (cell, ())));
+        let hold = |address: &Address| cells.at(position_of(address)).next().is_some();
         let (parties, mut owners) = {
             let score = game.score();
             let payments = score.unfinished().map(|index| &game.trace.payments[index]);
@@ -73,23 +46,14 @@ impl Excuses {
                 Some((it.genesis_coin.as_ref()?.input().key.0, *wallet))
             });
             owners.extend(genesis);
-            let is_stalled = |key: &PublicKey| cells.hold(&Address::of(key));
+            let is_stalled = |key: &PublicKey| hold(&Address::of(key));
             holders(&game.saved.parents(), &game.saved.keys(), owners, is_stalled)
         } else {
             game.note("the run follows no coins, so any may lie in a stalled cell".to_owned());
             game.cast.keys().copied().collect()
         };
-        let has_lost_log = |wallet: &u32| {
-            let keys = WalletKeys::from_seed(&game.cast[wallet].seed.0);
-            let (secret, owner) =
-                (keys.view().derive("thistle/log", &network), game.cast[wallet].keys.spend);
-            let homes = Keys { secret, owner, signer: None }.homes();
-            homes.iter().filter(|home| cells.hold(home)).count() > 1
-        };
-        let has_lost_inbox = |wallet: &u32| {
-            let inbox = game.address(*wallet).inbox_key();
-            [inbox, spare_inbox(&inbox).1].iter().any(|key| cells.hold(&Address::of(key)))
-        };
+        let has_lost_log = |wallet: &u32| game.homes(*wallet).into_iter().filter(hold).count() > 1;
+        let has_lost_inbox = |wallet: &u32| game.inboxes(*wallet).iter().any(hold);
         let logs = parties.par_iter().copied().filter(has_lost_log).collect();
         let inboxes = parties.par_iter().copied().filter(has_lost_inbox).collect();
         Self { coins, logs, inboxes }
@@ -172,15 +136,5 @@ mod tests {
         let cover = |payer, recipient| excuses.cover_wait(payer, [recipient].into_iter());
         assert_eq!([0, 1, 2, 3].map(|payer| cover(payer, 0)), [false, true, true, false]);
         assert_eq!([0, 1, 2, 3].map(|recipient| cover(0, recipient)), [false, false, true, true]);
-    }
-
-    #[test]
-    fn shelves_hold_what_their_cells_do() {
-        let cells = [Cell::new(0b101 << 61, 0b100 << 61), Cell::new(0b11 << 62 | 1, 1)];
-        let shelves = Shelves::of(&cells);
-        for address in (0..=255).map(|it| Address::of(&key(it))) {
-            let is_inside = cells.iter().any(|cell| cell.contains(position_of(&address)));
-            assert_eq!(shelves.hold(&address), is_inside);
-        }
     }
 }
