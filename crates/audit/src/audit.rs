@@ -138,6 +138,7 @@ impl Walker {
     pub async fn audit(&self) -> Result<Audit, Error> {
         self.run(false, async {
             self.unverified.replace(Some(Default::default()));
+            self.cache_mut().sift()?;
             self.sweep().await?;
             self.conclude().await
         })
@@ -147,7 +148,12 @@ impl Walker {
     /// Judges all that the cache holds, and adds it up.
     pub(crate) async fn conclude(&self) -> Result<Audit, Error> {
         self.pick_settled_spends().await?;
-        self.judge_all().await?;
+        // A follower keeps a list of what it has yet to judge. Only tainted verdicts lapse without joining it.
+        if self.unjudged.borrow().is_some() && self.faults().is_empty() {
+            self.judge_new().await?;
+        } else {
+            self.judge_all().await?;
+        }
         let mut audit = Audit {
             genesis_supply: self.client.network().genesis().supply,
             unverified: self.unverified_cells(),

@@ -141,11 +141,26 @@ impl Cache {
         self.next_hint = 0;
     }
 
+    /// For a run that will ask about most keys, and about many that are absent.
+    pub fn sift(&mut self) -> Result<(), StoreError> {
+        self.rows.get_mut().sift(&*self.store)
+    }
+
     pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.flush();
+        self.store.sync()
+    }
+
+    /// The same, but the disk works while the run goes on. It waits only for the sync before.
+    pub fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.flush();
+        self.store.start_sync()
+    }
+
+    fn flush(&mut self) {
         self.rows.get_mut().flush(&mut *self.store);
         self.store.save(HEADER, b"header", &self.header);
         self.unsynced_bytes = 0;
-        self.store.sync()
     }
 
     fn put(
@@ -163,7 +178,7 @@ impl Cache {
     fn sync_if_due(&mut self) -> Result<(), StoreError> {
         let is_due =
             self.unsynced_bytes >= SYNC_BYTES || self.rows.get_mut().changed() >= SYNC_ROWS;
-        if is_due { self.sync() } else { Ok(()) }
+        if is_due { self.start_sync() } else { Ok(()) }
     }
 
     fn read<T>(&self, key: OneTimeKey, read: impl FnOnce(&Row) -> T) -> Result<T, StoreError> {

@@ -113,6 +113,7 @@ impl Walker {
             retries: RefCell::default(),
         };
         let rounds = async {
+            self.cache_mut().sift()?;
             let (mut census, mut last_rounds, mut idle) = (Census::new(&self.client), 0, 0);
             loop {
                 let (start, is_last) = (self.client.now(), is_ending());

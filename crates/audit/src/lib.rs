@@ -28,6 +28,7 @@ mod reader;
 mod rest;
 mod rows;
 mod settles;
+mod sieve;
 mod sightings;
 mod stranded;
 mod sweep;

@@ -2,13 +2,16 @@
 //!
 //! A spend is asked about a dozen times on its way to a verdict. That costs the store one look-up and a write or two.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::ControlFlow};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{OneTimeKey, TxId};
-use thistle_store::{Store, StoreError, StoreExt, Table};
+use thistle_store::{Store, StoreError, StoreExt, Table, decode};
 
-use crate::cache::{Mark, Saved};
+use crate::{
+    cache::{Mark, Saved},
+    sieve::Sieve,
+};
 
 /// Key -> `Row`.
 pub(crate) const ROWS: Table = Table(8);
@@ -39,16 +42,38 @@ pub(crate) struct Rows {
     young: HashMap<OneTimeKey, Row>,
     young_bytes: usize,
     old: HashMap<OneTimeKey, Row>,
+    /// If there is one, it has every key with a row.
+    sieve: Option<Sieve>,
 }
 
 impl Rows {
+    /// Reads all keys once, so that from then on an absent one costs next to nothing.
+    pub fn sift(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        if self.sieve.is_none() {
+            let (mut sieve, mut outcome) = (Sieve::new(), Ok(()));
+            self.changed.keys().for_each(|key| sieve.add(*key));
+            store.scan(ROWS, &[], &mut |key, _| {
+                outcome = decode(ROWS, key).map(|key| sieve.add(key));
+                if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            self.sieve = Some(outcome.map(|()| sieve)?);
+        }
+        Ok(())
+    }
+
+    fn lacks(&self, key: OneTimeKey) -> bool {
+        self.sieve.as_ref().is_some_and(|sieve| !sieve.may_have(key))
+    }
+
     pub fn read<T>(
         &mut self,
         store: &dyn Store,
         key: OneTimeKey,
         read: impl FnOnce(&Row) -> T,
     ) -> Result<T, StoreError> {
-        if let Some(row) = self.changed.get(&key).or_else(|| self.young.get(&key)) {
+        if self.lacks(key) {
+            return Ok(read(&Row::default()));
+        } else if let Some(row) = self.changed.get(&key).or_else(|| self.young.get(&key)) {
             return Ok(read(row));
         }
         let row = self.take(store, key)?;
@@ -59,8 +84,13 @@ impl Rows {
 
     /// The row of `key`, which the next flush writes.
     pub fn change(&mut self, store: &dyn Store, key: OneTimeKey) -> Result<&mut Row, StoreError> {
-        let row = self.changed.remove(&key).map_or_else(|| self.take(store, key), Ok)?;
-        Ok(self.changed.entry(key).or_insert(row))
+        if self.lacks(key) {
+            self.sieve.iter_mut().for_each(|sieve| sieve.add(key));
+        } else if !self.changed.contains_key(&key) {
+            let row = self.take(store, key)?;
+            self.changed.insert(key, row);
+        }
+        Ok(self.changed.entry(key).or_default())
     }
 
     pub fn changed(&self) -> usize {
@@ -68,10 +98,12 @@ impl Rows {
     }
 
     pub fn flush(&mut self, store: &mut dyn Store) {
-        for (key, row) in std::mem::take(&mut self.changed) {
+        let mut changed = std::mem::take(&mut self.changed);
+        for (key, row) in changed.drain() {
             store.save(ROWS, &key.0.0, &row);
             self.keep(key, row);
         }
+        self.changed = changed;
     }
 
     fn take(&mut self, store: &dyn Store, key: OneTimeKey) -> Result<Row, StoreError> {
@@ -86,7 +118,9 @@ impl Rows {
 
     fn keep(&mut self, key: OneTimeKey, row: Row) {
         if self.young_bytes >= GENERATION_BYTES {
-            (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+            std::mem::swap(&mut self.old, &mut self.young);
+            self.young.clear();
+            self.young_bytes = 0;
         }
         self.young_bytes += row.bytes();
         self.young.insert(key, row);
@@ -114,5 +148,20 @@ mod tests {
         for changed in [0, 1] {
             assert_eq!(rows.read(&store, key(changed), |row| row.settled), Ok(Some(tx)));
         }
+    }
+
+    #[test]
+    fn a_sieve_loses_no_row_from_before_or_after_it_and_keeps_no_absent_one() {
+        let (mut rows, mut store) = (Rows::default(), MemoryStore::new());
+        let key = |it: usize| OneTimeKey(PublicKey(hash("row", &it).0));
+        rows.change(&store, key(0)).unwrap().is_after_settles = true;
+        rows.flush(&mut store);
+        rows.change(&store, key(1)).unwrap().is_after_settles = true;
+        rows.sift(&store).unwrap();
+        rows.change(&store, key(2)).unwrap().is_after_settles = true;
+        for number in 0..1000 {
+            assert_eq!(rows.read(&store, key(number), |row| row.is_after_settles), Ok(number < 3));
+        }
+        assert_eq!(rows.young.len() + rows.changed.len(), 3);
     }
 }

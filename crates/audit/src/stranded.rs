@@ -18,27 +18,25 @@ pub(crate) struct Unfinished {
     pub ended: BTreeSet<TxId>,
 }
 
-impl Walker {
-    pub(crate) async fn count_unfinished(
-        &self,
-        Unfinished { values, mut ended }: Unfinished,
-        audit: &mut Audit,
-    ) -> Result<(), StoreError> {
-        // Only a first input's spend lists the others. A burn proof would not do: anybody can sign any id.
-        if values.keys().any(|tx| !ended.contains(tx)) {
-            let burnt = self.cache().burnt_unsettled()?;
-            let led = stream::iter(burnt).map(|key| self.led_by(key)).buffer_unordered(READ_WINDOW);
-            ended.extend(led.concat().await);
-        }
-        for (tx, value) in values {
-            if ended.contains(&tx) {
+impl Unfinished {
+    pub fn count(self, audit: &mut Audit) {
+        for (tx, value) in self.values {
+            if self.ended.contains(&tx) {
                 add(&mut audit.burnt, value);
             } else {
                 add(&mut audit.unspent, value);
                 add(&mut audit.unfinished, value);
             }
         }
-        Ok(())
+    }
+}
+
+impl Walker {
+    /// Only a first input's spend lists the others. A burn proof would not do: anybody can sign any id.
+    pub(crate) async fn led_by_burnt_keys(&self) -> Result<BTreeSet<TxId>, StoreError> {
+        let burnt = self.cache().burnt_unsettled()?;
+        let led = stream::iter(burnt).map(|key| self.led_by(key)).buffer_unordered(READ_WINDOW);
+        Ok(led.concat().await.into_iter().collect())
     }
 
     /// The transactions with `key` as their first input, as far as a majority of its group holds them.

@@ -16,19 +16,28 @@ use crate::{
 impl Walker {
     /// Fills in the sums and counts of `audit`, from the transactions that have a verdict.
     pub(crate) async fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
+        // Beside unverified cells, no money counts as unfinished.
+        let is_whole = audit.unverified.is_empty();
+        let ended = if is_whole { self.led_by_burnt_keys().await? } else { Default::default() };
+        (self.on_count)();
         self.cache_mut().sync()?;
-        let unfinished = self.count_finished(audit)?;
-        self.count_unfinished(unfinished, audit).await?;
+        let mut unfinished = Unfinished { ended, ..Unfinished::default() };
+        self.count_finished(&mut unfinished, audit)?;
+        unfinished.count(audit);
         audit.destroyed = audit.tickets;
         add(&mut audit.destroyed, audit.burnt);
         Ok(())
     }
 
-    fn count_finished(&self, audit: &mut Audit) -> Result<Unfinished, StoreError> {
-        let (cache, mut unfinished) = (self.cache(), Unfinished::default());
+    fn count_finished(
+        &self,
+        unfinished: &mut Unfinished,
+        audit: &mut Audit,
+    ) -> Result<(), StoreError> {
+        let cache = self.cache();
         audit.burnt_keys = cache.count_burnt();
         audit.settles = cache.count_settled();
-        self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, &mut unfinished, audit)?;
+        self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, unfinished, audit)?;
         let mut cursor = Cursor::START;
         while let Some(page) = cache.next_page(&mut cursor)? {
             audit.spends += page.len() as u64;
@@ -44,14 +53,14 @@ impl Walker {
                 match effect {
                     _ if entry.verdict == Some(Verdict::Unverified) => {}
                     Effect::Pay(outputs) => {
-                        self.count_outputs(&inputs, &outputs, &entry.spent, &mut unfinished, audit)?
+                        self.count_outputs(&inputs, &outputs, &entry.spent, unfinished, audit)?
                     }
                     Effect::Ticket(_) => add(&mut audit.tickets, inputs[0].amount),
                     Effect::Draw(..) => {}
                 }
             }
         }
-        Ok(unfinished)
+        Ok(())
     }
 
     fn has_burnt(&self, inputs: &[Input]) -> Result<bool, StoreError> {

@@ -59,6 +59,7 @@ pub struct Walker {
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
+    pub(crate) on_count: Box<dyn Fn()>,
 }
 
 impl Walker {
@@ -88,6 +89,7 @@ impl Walker {
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),
+            on_count: Box::new(|| {}),
         })
     }
 
@@ -95,6 +97,12 @@ impl Walker {
     #[must_use]
     pub fn with_progress(self, on_progress: impl Fn(Progress) + 'static) -> Walker {
         Walker { on_progress: Box::new(on_progress), ..self }
+    }
+
+    /// Calls `on_count` when an audit has only its sums left to make, and needs the network no more.
+    #[must_use]
+    pub fn with_count_notice(self, on_count: impl Fn() + 'static) -> Walker {
+        Walker { on_count: Box::new(on_count), ..self }
     }
 
     /// Does one run's `work`, and keeps the cache whether or not it succeeds.
@@ -115,7 +123,7 @@ impl Walker {
         let syncing = async {
             loop {
                 self.client.sleep(SYNC_INTERVAL).await;
-                self.cache_mut().sync()?;
+                self.cache_mut().start_sync()?;
             }
         };
         let result = beside(work, syncing).await;

@@ -19,6 +19,8 @@ use thistle_store::DiskStore;
 #[derive(Serialize, Deserialize)]
 pub enum AuditNews {
     Round(RoundFigures, String),
+    /// It needs the network no more.
+    Counting,
     /// It has ended with a report.
     Found(Box<Finding>),
     /// It has ended without one, since the network did not answer.
@@ -73,13 +75,15 @@ pub fn audit(
     genesis: GenesisTree,
     directory: &Path,
     is_ending: Option<&AtomicBool>,
-    tell: impl Fn(AuditNews),
+    tell: impl Fn(AuditNews) + Clone + 'static,
 ) {
     let ending = crate::wallets::unless_it_panics(|| {
         let (cache, (mut driver, mut host)) = (tempfile::tempdir_in(directory)?, connect()?);
         let store = Box::new(DiskStore::open_large(cache.path())?);
         let (walker, mut counting_since) =
             (Walker::new(host.client(), store, genesis)?, Instant::now());
+        let notice = tell.clone();
+        let walker = walker.with_count_notice(move || notice(AuditNews::Counting));
         let on_round = |round: &Round| {
             tell(AuditNews::Round(RoundFigures::of(round), round.to_string()));
             counting_since = Instant::now();

@@ -30,6 +30,10 @@ pub struct Auditor {
     /// For one that follows in this process.
     is_ending: Arc<AtomicBool>,
     news: Receiver<(Time, AuditNews)>,
+    /// The saved spends that it must find.
+    known: Vec<OneTimeKey>,
+    audited: Audited,
+    ending: Option<AuditNews>,
 }
 
 /// The audit's part of the report.
@@ -59,7 +63,7 @@ fn begin(
 ) {
     let fleet = fleet.clone();
     thread::spawn(move || {
-        let (connect, tell) = (|| fleet.connect(Side::Main), |it| _ = news.send(it));
+        let (connect, tell) = (|| fleet.connect(Side::Main), move |it| _ = news.send(it));
         audit(connect, fleet.genesis().clone(), &directory, flag.as_deref(), tell);
     });
 }
@@ -72,7 +76,14 @@ impl Auditor {
         }
         let ((sender, told), (relay, news)) = (mpsc::channel(), mpsc::channel());
         thread::spawn(move || told.iter().inspect(show).all(|it| relay.send((now(), it)).is_ok()));
-        let mut auditor = Self { afterwards: None, is_ending: Arc::default(), news };
+        let mut auditor = Self {
+            afterwards: None,
+            is_ending: Arc::default(),
+            news,
+            known: Vec::new(),
+            audited: Audited::default(),
+            ending: None,
+        };
         if args.audit_site.is_some() {
             return Some((auditor, Some(sender)));
         } else if args.follow_audit {
@@ -83,33 +94,47 @@ impl Auditor {
         Some((auditor, None))
     }
 
-    /// Waits for its end, and adds the result to the history.
-    pub fn finish(self, game: &Game) -> Audited {
-        let known = game.saved.auditable();
+    /// Has it cover all that is saved by now, and waits until it needs the network no more.
+    pub fn wind_up(&mut self, game: &Game) {
+        self.known = game.saved.auditable();
         self.is_ending.store(true, Ordering::SeqCst);
         game.troupe.end_audit();
-        self.afterwards
-            .into_iter()
-            .for_each(|(folder, news)| begin(&game.fleet, folder, None, news));
-        let mut audited = Audited::default();
-        let found = loop {
+        if let Some((folder, news)) = self.afterwards.take() {
+            begin(&game.fleet, folder, None, news);
+        }
+        self.ending = Some(self.after_rounds(game)).filter(|it| !matches!(it, AuditNews::Counting));
+    }
+
+    /// The next news that are not of a round.
+    fn after_rounds(&mut self, game: &Game) -> AuditNews {
+        loop {
             match self.news.recv_timeout(game.limit.left_for_checks()) {
-                Ok((at, AuditNews::Round(figures, _))) => audited
-                    .audit_rounds
-                    .push(TimedRound { until_s: seconds(game.start, at), figures }),
-                Ok((_, AuditNews::Found(found))) => break Some(*found),
-                Ok((_, AuditNews::Unfinished(cause))) => {
-                    game.note(format!("the audit could not finish: {cause}"));
-                    break None;
+                Ok((at, AuditNews::Round(figures, _))) => {
+                    let until_s = seconds(game.start, at);
+                    self.audited.audit_rounds.push(TimedRound { until_s, figures });
                 }
-                Ok((_, AuditNews::Failed(cause))) => {
-                    game.failures.add(format!("the audit failed: {cause}"));
-                    return audited;
-                }
-                Err(_) => {
-                    game.failures.add("the audit was lost, or ran out of time".to_owned());
-                    return audited;
-                }
+                Ok((_, news)) => return news,
+                Err(_) => return AuditNews::Failed("it was lost, or ran out of time".to_owned()),
+            }
+        }
+    }
+
+    /// Waits for its sums, and adds the result to the history.
+    pub fn finish(mut self, game: &Game) -> Audited {
+        let ending = self.ending.take().unwrap_or_else(|| self.after_rounds(game));
+        let Self { known, mut audited, .. } = self;
+        let found = match ending {
+            AuditNews::Found(found) => Some(*found),
+            AuditNews::Unfinished(cause) => {
+                game.note(format!("the audit could not finish: {cause}"));
+                None
+            }
+            AuditNews::Failed(cause) => {
+                game.failures.add(format!("the audit failed: {cause}"));
+                return audited;
+            }
+            AuditNews::Round(..) | AuditNews::Counting => {
+                unreachable!("it counts once, at its end")
             }
         };
         eprintln!("{:6.1} s  the audit has ended", seconds(game.start, now()));

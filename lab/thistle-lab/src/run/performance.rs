@@ -69,7 +69,7 @@ pub fn perform(
         flood_keys,
         flood_cores,
         real,
-        auditor,
+        mut auditor,
     } = performers;
     let fleet = &game.fleet;
     let conductor = spawn(game, move |game| {
@@ -100,7 +100,7 @@ pub fn perform(
     director.await_probes();
     let real_wallets = real.map(join).transpose()?;
     order_checks(game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
-    let audit = auditor.map(|it| it.finish(game)).unwrap_or_default();
+    auditor.iter_mut().for_each(|it| it.wind_up(game));
     for thread in [conductor].into_iter().chain(witnesses).chain(floods).chain(survey) {
         failures.unless_failed("a thread of the run", join(thread));
     }
@@ -119,6 +119,7 @@ pub fn perform(
     let say = |news| eprintln!("{:6.1} s  {news}", (now() - game.start).as_secs_f64());
     fleet.stop();
     say("the nodes are stopped");
+    let audit = auditor.map(|it| it.finish(game)).unwrap_or_default();
     game.troupe.close(failures);
     say("the history is in, and no site is needed");
     _ = clerk.map(|it| failures.unless_failed("writing a stage", join(it)));
