@@ -71,15 +71,20 @@ def describe(name: str, report: dict[str, Any]) -> list[str]:
 
 
 def served(name: str) -> str:
-    """`served:RATE:SECONDS` is one served shop, with an invoice for each sale. `watched:...` has only the view key."""
-    kind, rate, seconds = name.split(":")
+    """`served:RATE:SECONDS` is one served shop, with an invoice for each sale. `watched:...` has only the view key.
+
+    Further options of `thistle-lab shop` may follow, as in `served:3000:60:standby:pays=50`.
+    """
+    kind, rate, seconds, *more = name.split(":")
     options = "--payers 6 --nodes 40 --rtt-ms 80" + (" --watch-only" if kind == "watched" else "")
+    options += "".join(f" --{it}" for it in more)
     printed = lab(f"shop --rate {rate} --seconds {seconds} {options}", stderr=None)
     if not printed:
         return f"{name} failed"
     report = json.loads(printed.splitlines()[-1])
     words = [f"v={report['violations']} unknown={report['unknown_invoices']} sent/s={terse(report['sent_per_s'])}"]
-    words += [f"{it}={waits(report[it + '_ms'])}" for it in ("billed", "paid", "final") if report[it + "_ms"]]
+    stages = ("billed", "paid", "final", "standby", "pays")
+    words += [f"{it}={waits(report[it + '_ms'])}" for it in stages if report.get(it + "_ms")]
     words += ["p99s=" + terse([p99 for _, p99 in report["final_ms_by_tenth"]])]
     words += [f"serial={terse(report['serial_us_per_payment'])}"]
     return " ".join([name, *words, *(f"{it}{terse(report[it])}" for it in ("shop", "payers", "nodes"))])

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 
 use super::caller::Caller;
 use super::progress::Recent;
@@ -16,6 +16,8 @@ use super::progress::Recent;
 const LONGEST_SILENCE_S: u64 = 30;
 /// Among other payees, the shop gets one payment in so many.
 const SHOPS_SHARE: u32 = 10;
+/// The shop begins to pay once it has had money for this long.
+const REFUNDS_AFTER: Duration = Duration::from_secs(1);
 
 /// When each payment, by its number, reached some point.
 pub type Times = Vec<(u32, Instant)>;
@@ -31,10 +33,17 @@ pub struct Load {
     pub other_payees: Vec<String>,
     /// What the shop has been paid, by the payers' answers.
     pub takings: AtomicU64,
+    /// Payments that the shop makes each second, and whom they pay.
+    pub refund_rate: u32,
+    pub refund_address: String,
+    /// The units of those that have been asked for.
+    pub refunded: AtomicU64,
     /// New invoices whose status was `unknown`. They are paid all the same.
     pub unknown: AtomicU64,
     pub billed: Recent,
     pub shown: Recent,
+    pub shown_at_standby: Recent,
+    pub refunds: Recent,
 }
 
 pub fn price(number: u32) -> u64 {
@@ -97,8 +106,41 @@ impl Load {
         Ok(billed)
     }
 
-    /// When the shop's events showed each payment, or its invoice paid.
-    pub async fn follow(self: Arc<Self>, shop: Caller) -> Result<Times> {
+    /// Has the `shop` pay a quarter of some price at a steady rate. Gives how long each took, or `None` if it failed.
+    pub async fn refund(self: Arc<Self>, shop: Caller) -> Vec<Option<Duration>> {
+        let (mut tasks, end) = (JoinSet::new(), self.due(self.count));
+        while self.refund_rate > 0
+            && self.takings.load(Ordering::Relaxed) == 0
+            && Instant::now() < end
+        {
+            sleep(REFUNDS_AFTER / 10).await;
+        }
+        let start = Instant::now() + REFUNDS_AFTER;
+        let due = |number: u32| {
+            Some((
+                number,
+                start + Duration::from_secs(number.into()).checked_div(self.refund_rate)?,
+            ))
+        };
+        for (number, due) in (0..).map_while(due).take_while(|(_, due)| *due < end) {
+            sleep_until(due.into()).await;
+            let (load, shop, amount) = (Arc::clone(&self), shop.clone(), price(number) / 4);
+            self.refunded.fetch_add(amount, Ordering::Relaxed);
+            tasks.spawn(async move {
+                let id = format!("refund-{number}");
+                let payment =
+                    json!({ "id": id, "to": load.refund_address, "amount": amount, "memo": id });
+                let paid = shop.call("/v1/payments", Some(payment)).await;
+                paid.inspect_err(|error| eprintln!("violation: {error:#}")).ok()?;
+                load.refunds.add(due.elapsed());
+                Some(due.elapsed())
+            });
+        }
+        tasks.join_all().await
+    }
+
+    /// When the events of one of the shop's copies showed each payment, or its invoice paid.
+    pub async fn follow(self: Arc<Self>, shop: Caller, is_standby: bool) -> Result<Times> {
         let expected = (0..self.count).filter(|it| self.is_for_shop(*it)).count();
         let (mut paid, mut after) = (Vec::new(), json!(0));
         while paid.len() < expected {
@@ -110,6 +152,7 @@ impl Load {
             after = page["next"].take();
             for event in page["events"].as_array().into_iter().flatten() {
                 let (name, amount) = match (&event["invoice"], &event["completes_invoice"]) {
+                    _ if event["type"] == "sent" => continue,
                     _ if !self.other_payees.is_empty() => (&event["memo"], &event["amount"]),
                     (invoice, Value::Bool(true)) => (&invoice["reference"], &invoice["received"]),
                     _ => continue,
@@ -117,20 +160,22 @@ impl Load {
                 let number = name.as_str().context("no reference")?.parse()?;
                 ensure!(*amount == price(number), "the shop shows another amount: {event}");
                 paid.push((number, Instant::now()));
-                self.shown.add(self.due(number).elapsed());
+                let recent = if is_standby { &self.shown_at_standby } else { &self.shown };
+                recent.add(self.due(number).elapsed());
             }
         }
         Ok(paid)
     }
 
     /// Asks for a balance each second, and gives how many were not `complete`. One of the shop's that is must
-    /// have all that it had been paid by then.
+    /// have all that it had been paid by then, less what it may have paid.
     pub async fn ask_balances(self: Arc<Self>, wallet: Caller, is_shop: bool) -> Result<u32> {
         let mut incomplete = 0;
         for second in 1..=self.count / self.rate {
             sleep_until(self.due(second * self.rate).into()).await;
             let least = if is_shop { self.takings.load(Ordering::Relaxed) } else { 0 };
             let balance = wallet.call("/v1/balance", None).await?;
+            let least = least.saturating_sub(self.refunded.load(Ordering::Relaxed));
             let is_complete = balance["complete"] == true;
             ensure!(!is_complete || held(&balance) >= least, "{least} was paid, but {balance}");
             incomplete += u32::from(!is_complete);

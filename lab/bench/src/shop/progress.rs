@@ -20,6 +20,10 @@ impl Recent {
         self.0.lock().expect("no holder panics").push(wait);
     }
 
+    fn is_empty(&self) -> bool {
+        self.0.lock().expect("no holder panics").is_empty()
+    }
+
     fn take(&self) -> String {
         let waits = std::mem::take(&mut *self.0.lock().expect("no holder panics"));
         let rate = waits.len() as u64 / PERIOD.as_secs();
@@ -44,8 +48,11 @@ pub fn tell(
         }
         let (billed, shown, now) = (load.billed.take(), load.shown.take(), usage()?);
         let cores = [0, 1, 2, 3].map(|at| now[at].since(&before[at]).cpu.div_duration_f64(PERIOD));
+        let others = [("standby", &load.shown_at_standby), ("pays", &load.refunds)];
+        let others = others.into_iter().filter(|(_, it)| !it.is_empty());
+        let others = String::from_iter(others.map(|(name, it)| format!("{name} {}, ", it.take())));
         eprintln!(
-            "{} s: billed {billed}, final {shown}, coins {}, cores {cores:.1?}, MiB {:.0?}",
+            "{} s: billed {billed}, final {shown}, {others}coins {}, cores {cores:.2?}, MiB {:.0?}",
             PERIOD.as_secs() * u64::from(line),
             coins(shop).unwrap_or("?".into()),
             [0, 1, 2].map(|at| now[at].rss_mib_max),
