@@ -12,7 +12,7 @@ use thistle_program::files::{Readers, read_network, replace};
 use thistle_program::home;
 use thistle_protocol::Network;
 use thistle_runtime::Driver;
-use thistle_store::{DiskStore, StoreError};
+use thistle_store::{Absences, DiskStore, StoreError};
 use thistle_wallet::{Wallet, WalletError};
 use tokio::sync::oneshot;
 
@@ -179,7 +179,7 @@ impl Session {
         let network = client.network();
         let open = || {
             let store = DiskStore::open_large(directory.store()).map_err(WalletError::from)?;
-            secret.open(host.client(), Box::new(store), restoring)
+            secret.open(host.client(), Box::new(Absences::new(store)), restoring)
         };
         let opened = open();
         let wallet = match opened.as_ref().err().and_then(anyhow::Error::downcast_ref) {

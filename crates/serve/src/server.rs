@@ -16,7 +16,7 @@ use thistle_client::Client;
 use thistle_embed::local::{Desk, Directory, JournalFolder};
 use thistle_program::files::{Readers, make_folder};
 use thistle_program::output::notice;
-use thistle_store::{DiskStore, StoreError};
+use thistle_store::{Absences, DiskStore, StoreError};
 use thistle_teller::limits::CANCEL_GRACE;
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
@@ -93,7 +93,8 @@ impl Server {
         let books = folder.join(BOOKS_FOLDER);
         let (network, view) = (client.network().id(), wallet.view_keys().clone());
         let address_at = move |index| view.receiver(index).address(network);
-        let open = || Books::open(Box::new(DiskStore::open_large(&books)?), address_at);
+        let open =
+            || Books::open(Box::new(Absences::new(DiskStore::open_large(&books)?)), address_at);
         let (clerk, clerk_thread) = Clerk::start(open().map_err(|it| books_failed(it, &books))?);
 
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -29,6 +29,17 @@ pub fn push(
     value.map(|value| buffer.len() - value.len()..buffer.len())
 }
 
+/// The write that was [pushed](push) when `buffer` had `start` bytes.
+#[cfg(unix)]
+pub fn write_at(buffer: &[u8], start: usize) -> (Table, &[u8], Option<&[u8]>) {
+    fn field(bytes: &[u8]) -> (&[u8], &[u8]) {
+        let (length, rest) = bytes.split_first_chunk().expect("a write is whole");
+        rest.split_at(u32::from_le_bytes(*length) as usize)
+    }
+    let (key, rest) = field(&buffer[start + 1..]);
+    (Table(buffer[start]), key, (rest[0] == 1).then(|| field(&rest[1..]).0))
+}
+
 /// Fills in the header of a frame that has all its writes.
 pub fn seal(frame: &mut [u8], salt: u64, number: u64) {
     let length = (frame.len() - HEADER_BYTES) as u64;

@@ -3,6 +3,7 @@
 //! Protocol code sees only [`Store`], so it runs unchanged on a [`DiskStore`], a browser's [`ReplayedStore`]
 //! and the simulator's [`MemoryStore`].
 
+mod absences;
 #[cfg(unix)]
 mod disk;
 mod error;
@@ -16,6 +17,7 @@ use std::task::{Poll, Waker};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use absences::Absences;
 #[cfg(unix)]
 pub use disk::{DiskStore, Scrub, damaged, journal::syncs, origin};
 pub use error::{Result, StoreError};

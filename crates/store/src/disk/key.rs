@@ -24,10 +24,20 @@ impl Key {
     pub fn new(table: Table, key: &[u8]) -> Self {
         let mut bytes = SmallVec::from_slice(&[RECORD, table.0]);
         bytes.extend_from_slice(key);
-        let (mut head, length) = ([0; 16], (bytes.len() - 1).min(16));
-        head[..length].copy_from_slice(&bytes[1..=length]);
+        Self { head: Self::head_of(table, key), bytes }
+    }
+
+    /// Of two keys, the greater never has the lesser head.
+    pub fn head_of(table: Table, key: &[u8]) -> [u64; 2] {
+        let (mut head, length) = ([0; 16], key.len().min(15));
+        head[0] = table.0;
+        head[1..1 + length].copy_from_slice(&key[..length]);
         let head = u128::from_be_bytes(head);
-        Self { head: [(head >> 64) as u64, head as u64], bytes }
+        [(head >> 64) as u64, head as u64]
+    }
+
+    pub fn table(&self) -> Table {
+        Table(self.bytes[1])
     }
 
     pub fn bytes(&self) -> &[u8] {

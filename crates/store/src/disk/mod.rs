@@ -328,10 +328,9 @@ impl DiskStore {
 impl Store for DiskStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         self.check()?;
-        let key = Key::new(table, key);
-        match self.recent.get(&key).or_else(|| self.flushing.get(&key)) {
+        match self.recent.get(table, key).or_else(|| self.flushing.get(table, key)) {
             Some(written) => Ok(written.map(<[u8]>::to_vec)),
-            None => self.tree.files().get(key.bytes()),
+            None => self.tree.files().get(Key::new(table, key).bytes()),
         }
     }
 

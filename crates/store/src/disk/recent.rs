@@ -1,9 +1,13 @@
 //! The writes of one journal, in memory: its frames, and an index into them.
+//!
+//! Most tables are only asked for single keys, so a table is put in order only once it is scanned.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::hash::BuildHasher;
+use std::sync::OnceLock;
 
-use xxhash_rust::xxh3::xxh3_64;
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
 
 use super::key::Key;
 use crate::Table;
@@ -12,25 +16,25 @@ use crate::frame;
 /// A key's newest write: its value, or `None` if it was deleted.
 pub type Write<'a> = Option<&'a [u8]>;
 
+/// Where the newest write of each of one table's keys starts.
+type Order = BTreeMap<Key, usize>;
+
 #[derive(Default)]
 pub struct Recent {
     frames: Vec<u8>,
     /// Where the frame of the next sync starts.
     synced_bytes: usize,
-    index: BTreeMap<Key, Option<Range<usize>>>,
-    /// A bit for each key's hash, once the index has outgrown the processor's cache. Most reads find nothing here.
-    filter: Vec<u64>,
+    /// Each key's hash, and where its newest write starts.
+    index: HashTable<(u64, usize)>,
+    hasher: RandomState,
+    /// By table, up to the last that has a write.
+    orders: Vec<Option<Box<OnceLock<Order>>>>,
     deletions: usize,
 }
 
-const FILTERED_FROM_KEYS: usize = 16_384;
-/// Under a tenth of them are set by a rushed journal.
-const FILTER_BITS: usize = 1 << 21;
-
-/// A word of the filter, and a bit of it.
-fn bit_of(key: &Key) -> (usize, u64) {
-    let bit = xxh3_64(key.bytes()) as usize % FILTER_BITS;
-    (bit / 64, 1 << (bit % 64))
+fn is_of(frames: &[u8], start: usize, table: Table, key: &[u8]) -> bool {
+    let (its_table, its_key, _) = frame::write_at(frames, start);
+    (its_table, its_key) == (table, key)
 }
 
 impl Recent {
@@ -47,18 +51,16 @@ impl Recent {
 
     pub fn write(&mut self, table: Table, key: &[u8], value: Write) {
         self.open_frame();
-        let place = frame::push(&mut self.frames, table, key, value);
+        let (start, hash) = (self.frames.len(), self.hasher.hash_one((table, key)));
+        frame::push(&mut self.frames, table, key, value);
         self.deletions += usize::from(value.is_none());
-        let key = Key::new(table, key);
-        if self.index.len() >= FILTERED_FROM_KEYS {
-            if self.filter.is_empty() {
-                self.filter = vec![0; FILTER_BITS / 64];
-                self.index.keys().map(bit_of).for_each(|(word, bit)| self.filter[word] |= bit);
-            }
-            let (word, bit) = bit_of(&key);
-            self.filter[word] |= bit;
+        let is_same = |it: &(u64, usize)| it.0 == hash && is_of(&self.frames, it.1, table, key);
+        self.index.entry(hash, is_same, |it| it.0).insert((hash, start));
+        let number = usize::from(table.0);
+        self.orders.resize_with(self.orders.len().max(number + 1), || None);
+        if let Some(order) = self.orders[number].get_or_insert_default().get_mut() {
+            order.insert(Key::new(table, key), start);
         }
-        self.index.insert(key, place);
     }
 
     /// Whether records come and go: neither deletions nor other writes are rare.
@@ -83,22 +85,36 @@ impl Recent {
     }
 
     /// `None` if the key was not written here.
-    pub fn get(&self, key: &Key) -> Option<Write<'_>> {
-        if !self.filter.is_empty()
-            && let (word, bit) = bit_of(key)
-            && self.filter[word] & bit == 0
-        {
-            return None;
-        }
-        self.index.get(key).map(|place| self.value(place))
+    pub fn get(&self, table: Table, key: &[u8]) -> Option<Write<'_>> {
+        let hash = self.hasher.hash_one((table, key));
+        let is_same = |it: &(u64, usize)| it.0 == hash && is_of(&self.frames, it.1, table, key);
+        self.index.find(hash, is_same).map(|(_, start)| frame::write_at(&self.frames, *start).2)
     }
 
-    /// The newest write of each key from `first` on, in order.
+    /// The newest write of each key of `first`'s table from that on, in order.
     pub fn from(&self, first: &Key) -> impl Iterator<Item = (&[u8], Write<'_>)> {
-        self.index.range(first..).map(|(key, place)| (key.bytes(), self.value(place)))
+        let table = first.table();
+        let sort = || {
+            let starts = self.index.iter().map(|(_, start)| *start);
+            let own = starts.filter(|start| self.frames[*start] == table.0);
+            own.map(|start| (Key::new(table, frame::write_at(&self.frames, start).1), start))
+                .collect()
+        };
+        let order = self.orders.get(usize::from(table.0)).and_then(Option::as_ref);
+        let writes = order.map(|it| it.get_or_init(sort).range(first..)).unwrap_or_default();
+        writes.map(|(key, start)| (key.bytes(), frame::write_at(&self.frames, *start).2))
     }
 
-    fn value(&self, place: &Option<Range<usize>>) -> Write<'_> {
-        place.clone().map(|place| &self.frames[place])
+    /// The same for all tables, as a flush needs it.
+    pub fn all(&self) -> impl Iterator<Item = (Key, Write<'_>)> {
+        let write_at = |start| frame::write_at(&self.frames, start);
+        let head = |(table, key, _)| Key::head_of(table, key);
+        let mut starts =
+            Vec::from_iter(self.index.iter().map(|(_, it)| (head(write_at(*it)), *it)));
+        starts.sort_unstable_by(|a, b| {
+            a.0.cmp(&b.0).then_with(|| write_at(a.1).1.cmp(write_at(b.1).1))
+        });
+        let writes = starts.into_iter().map(move |(_, start)| write_at(start));
+        writes.map(|(table, key, value)| (Key::new(table, key), value))
     }
 }
