@@ -2,11 +2,14 @@
 //!
 //! A merge costs each coin about what its payment did. So an online wallet waits for a lull. If none comes, it
 //! merges at a pace that follows its excess, which spreads the work of a rush over the minutes after it.
+//!
+//! A host that is behind credits fewer payments, which looks like room for merges, or like a lull. So it runs just one.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use thistle_books::End;
+use thistle_client::Rank;
 use thistle_money::MAX_INPUTS;
 use thistle_protocol::Time;
 
@@ -18,11 +21,10 @@ use crate::context::{Result, STALL};
 const MAX_COINS_AT_REST: u64 = MAX_READY_COINS as u64 * 3 / 2;
 /// How many coins fewer each merge leaves.
 const GAIN: u64 = MAX_INPUTS as u64 - 1;
-/// A lull begins this long after the last payment came in.
+/// A lull begins this long after the last payment came in, and merges are held back this long after the host was behind.
 const QUIET: Duration = Duration::from_secs(5);
-/// In a lull, one more merge runs at once for so many coins of excess, up to so many.
+/// In a lull, one more merge runs at once for so many coins of excess.
 const EXCESS_PER_LULL_MERGE: u64 = 1024;
-const MAX_LULL_MERGES: u64 = 8;
 /// How long an excess waits for a lull.
 const LULL_PATIENCE: Duration = Duration::from_secs(30);
 /// After that, the first so many coins of it are merged at the pace that would take so many seconds.
@@ -38,6 +40,7 @@ const SECOND: Duration = Duration::from_secs(1);
 pub(super) struct Pace {
     /// Since when there has been an excess.
     excess_since: Cell<Option<Time>>,
+    held_back_until: Cell<Time>,
     /// The merges so far have used up the time until then.
     used_until: Cell<Time>,
     /// When payments were last counted, the length of the history then, and how many a second it had gained.
@@ -53,7 +56,7 @@ impl Dispatcher {
     }
 
     /// Starts up to `most` merges of the excess, and returns how many.
-    fn begin_merges(&self, most: usize) -> Result<usize> {
+    fn begin_merges(&self, most: usize, rank: Rank) -> Result<usize> {
         let merges = self.excess()?.div_ceil(GAIN).min(most as u64) as usize;
         if merges == 0 {
             return Ok(0);
@@ -64,7 +67,7 @@ impl Dispatcher {
             self.read(|it| it.usable_coins_from(End::Smallest, 0, merges * MAX_INPUTS, is_free))?
         };
         dust.reverse();
-        dust.chunks_exact(MAX_INPUTS).for_each(|coins| self.merge(coins));
+        dust.chunks_exact(MAX_INPUTS).for_each(|coins| self.merge(coins, rank));
         Ok(dust.len() / MAX_INPUTS)
     }
 
@@ -96,7 +99,7 @@ impl Dispatcher {
             (most.min(2 * self.excess()?.div_ceil(GAIN) as usize), failed());
         loop {
             let room = MAX_MERGES.saturating_sub(running() + failed() - failed_before);
-            left -= self.begin_merges(left.min(room))?;
+            left -= self.begin_merges(left.min(room), Rank::Awaited)?;
             let before = running();
             let has_ended = self.until([&self.signal], || Ok(running() < before));
             if left == 0 || before == 0 {
@@ -115,11 +118,19 @@ impl Dispatcher {
         if excess == 0 || !self.can_sign() {
             self.pace.excess_since.take();
             return Ok(());
-        } else if is_lull {
-            let most = MAX_LULL_MERGES.min(1 + excess / EXCESS_PER_LULL_MERGE) as usize;
-            return self.begin_merges(most.saturating_sub(running)).map(drop);
         }
-        self.recheck_later();
+        if self.client().is_behind() {
+            self.pace.held_back_until.set(now + QUIET);
+        }
+        let is_held_back = now < self.pace.held_back_until.get();
+        let room = |most: usize| if is_held_back { 1 } else { most }.saturating_sub(running);
+        if !is_lull || is_held_back {
+            self.recheck_later();
+        }
+        if is_lull {
+            let most = (1 + excess / EXCESS_PER_LULL_MERGE).min(MAX_MERGES as u64) as usize;
+            return self.begin_merges(room(most), Rank::Upkeep).map(drop);
+        }
         let since = self.pace.excess_since.get().unwrap_or(now);
         self.pace.excess_since.set(Some(since));
         let wanted = excess.min(FIRST_EXCESS) / FIRST_SECONDS + excess / ALL_SECONDS;
@@ -130,7 +141,7 @@ impl Dispatcher {
         let gap = SECOND * GAIN as u32 / pace as u32;
         let unused = self.since(self.pace.used_until.get()).min(gap + SECOND);
         let due = whole_gaps(unused, gap);
-        let begun = self.begin_merges(due.min(MAX_MERGES.saturating_sub(running)))?;
+        let begun = self.begin_merges(due.min(room(MAX_MERGES)), Rank::Upkeep)?;
         if begun > 0 {
             let left = unused - gap * begun as u32;
             self.pace.used_until.set(Time(now.0 - left.as_micros() as u64));

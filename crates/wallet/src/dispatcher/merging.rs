@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use thistle_books::End;
+use thistle_client::Rank;
 use thistle_money::{Amount, MAX_INPUTS};
 
 use super::Dispatcher;
@@ -26,20 +27,22 @@ impl Dispatcher {
         // The largest coins are left for the payment. Merging the next ones soon makes larger.
         let many = self.usable_coins(End::Largest, 0, MAX_INPUTS * (MAX_MERGES + 1))?;
         let needed = covering(&many, units).0;
-        needed[MAX_INPUTS - 1..].chunks(MAX_INPUTS).for_each(|coins| self.merge(coins));
+        needed[MAX_INPUTS - 1..]
+            .chunks(MAX_INPUTS)
+            .for_each(|coins| self.merge(coins, Rank::Awaited));
         self.are_fit(&Vec::from_iter(needed.iter().map(|(_, key)| *key))).map(drop)
     }
 
     /// Makes one coin of the largest, unless a merge is running.
     pub(super) fn merge_largest(&self) -> Result<()> {
         if self.pool.borrow().merges == 0 {
-            self.merge(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?);
+            self.merge(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?, Rank::Awaited);
         }
         Ok(())
     }
 
     /// Turns the coins, which are largest first, into one.
-    pub(super) fn merge(&self, coins: &[Candidate]) {
+    pub(super) fn merge(&self, coins: &[Candidate], rank: Rank) {
         if coins.len() < 2 || !self.can_sign() {
             return;
         }
@@ -48,7 +51,7 @@ impl Dispatcher {
         pool.merges += 1;
         pool.earmarked.extend(coins.iter().map(|(_, key)| *key));
         self.spawn(async move |this| {
-            let result = this.merge_now(&coins).await;
+            let result = this.client().ranked(|| rank, this.merge_now(&coins)).await;
             coins.iter().for_each(|(_, key)| _ = this.pool.borrow_mut().earmarked.remove(key));
             this.pool.borrow_mut().merges -= 1;
             this.pool.borrow_mut().failed_merges += usize::from(result != Ok(true));

@@ -397,6 +397,10 @@ impl Dispatcher {
         Ok(())
     }
 
+    fn has_queue(&self) -> bool {
+        !self.queue.borrow().requests.is_empty()
+    }
+
     pub fn pool(&self) -> Ref<'_, Pool> {
         self.pool.borrow()
     }

@@ -8,7 +8,7 @@ use futures_util::future::{join, join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_books::log::Plain;
 use thistle_books::{Books, Built, Fate, WalletError};
-use thistle_client::Client;
+use thistle_client::{Client, Rank};
 use thistle_money::{Coin, Lock, OneTimeKey};
 
 use super::Dispatcher;
@@ -64,9 +64,12 @@ impl Dispatcher {
     fn probe(&self, key: OneTimeKey) -> Result<()> {
         let Some(coin) = self.read(|books| books.unspent(&key))? else { return Ok(()) };
         if self.pool.borrow_mut().begin_probe(key, self.now()) {
+            let rank = self.client().rank();
             self.spawn(async move |this| {
                 let is_free = this.persist(async |client| this.ask_after(&client, &coin).await);
-                if is_free.await? {
+                // A payment may take a coin from a merge.
+                let rank = || if this.has_queue() { Rank::Awaited } else { rank };
+                if this.client().ranked(rank, is_free).await? {
                     this.pool.borrow_mut().end_probe(&key, this.now());
                 } else {
                     this.pool.borrow_mut().forget(&key);
@@ -118,7 +121,8 @@ impl Dispatcher {
     async fn survey(&self, coins: Vec<Candidate>) -> Result<CoinSurvey> {
         let client = self.client();
         let ask = async |(_, key): (u64, OneTimeKey)| {
-            (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
+            let ask = client.delegate(key.address(), async move |it| finality(&it, key).await);
+            (key, self.unless_stalled(|| key.address(), ask).await)
         };
         let (mut unheard, mut spent, mut silent) = (coins.len(), Vec::new(), Vec::new());
         let mut answers =

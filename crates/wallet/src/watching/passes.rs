@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use thistle_books::WalletError;
+use thistle_client::Rank;
 use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
 
@@ -26,6 +27,8 @@ const LOT_GAP: Duration = Duration::from_millis(125);
 const PASS_GAP: Duration = Duration::from_secs(60);
 /// No balance is complete before the first pass has ended, so that one takes larger lots, and no gaps.
 const HURRIED_LOT_COINS: usize = 2048;
+/// The lots of a pass that nobody waits for, while the host is behind.
+const MODEST_LOT_COINS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Passes {
@@ -83,17 +86,22 @@ impl Watching {
         self.last_pass()
     }
 
+    fn is_pass_awaited(&self) -> bool {
+        self.passes.are_wanted.get() && self.last_pass().is_none()
+    }
+
     /// An online wallet's part.
     pub(super) async fn keep_passing(&self) -> Result<()> {
         let (client, passes) = (self.client(), &self.passes);
         self.until([&self.signal], || Ok(self.is_server() || passes.are_wanted.get())).await?;
         loop {
-            let is_awaited = || passes.are_wanted.get() && self.last_pass().is_none();
-            let is_due =
-                || self.freshness.knows_the_past() && (self.has_many_coins() || is_awaited());
+            let is_due = || {
+                self.freshness.knows_the_past() && (self.has_many_coins() || self.is_pass_awaited())
+            };
             self.until([&self.signal, &self.written], || Ok(is_due())).await?;
             let began = self.now();
-            self.pass_over_coins().await?;
+            let rank = || if self.is_pass_awaited() { Rank::Awaited } else { Rank::Upkeep };
+            client.ranked(rank, self.pass_over_coins()).await?;
             let is_forgotten = self.until([&self.signal], || Ok(self.last_pass().is_none()));
             let rest = PASS_GAP.saturating_sub(self.since(began));
             client.timeout(rest, is_forgotten).await.transpose()?;
@@ -104,7 +112,8 @@ impl Watching {
     /// come last, and if none of those is answered for a [`PASS_GAP`], it makes way for the next pass.
     async fn pass_over_coins(&self) -> Result<()> {
         let (client, pass, before) = (self.client(), self.begin_pass(), self.last_pass());
-        let (limit, gap) = match before {
+        let pace = || match before {
+            _ if client.is_behind() && !self.is_pass_awaited() => (MODEST_LOT_COINS, LOT_GAP),
             Some(_) => (LOT_COINS, LOT_GAP),
             None => (HURRIED_LOT_COINS, Duration::ZERO),
         };
@@ -117,6 +126,7 @@ impl Watching {
             || self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings;
         let (mut last, mut unheard): (Option<(u64, OneTimeKey)>, _) = (None, VecDeque::new());
         while is_of_use() {
+            let (limit, gap) = pace();
             let (lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
             let is_last = lot.len() < limit;
             last = lot.last().copied();
@@ -137,7 +147,7 @@ impl Watching {
             };
             if is_answered(self.dispatcher.check_some_coins(lot.clone()).await)? {
                 heard_at = self.now();
-                client.sleep(gap).await;
+                client.sleep(pace().1).await;
             } else {
                 unheard.push_back(lot);
                 backoff.wait().await;
