@@ -132,15 +132,15 @@ impl Books {
         self.park(&Claim { archived: true, ..claim }, now_unix_ms);
     }
 
-    /// Moves the claim on. Returns its age, if it is to be tried again.
+    /// Moves the claim with this `id` on. Returns its age, if it is to be tried again.
     pub fn advance(
         &mut self,
+        id: Hash,
         mut claim: Claim,
         finding: Finding,
         is_in_inbox: bool,
         now_unix_ms: u64,
     ) -> Result<Option<Duration>, StoreError> {
-        let id = claim.id();
         let since = self.date_of(&claim, now_unix_ms)?;
         let is_in_inbox = is_in_inbox || !claim.archived;
         let may_have_row = claim.answers > 0 || claim.archived;

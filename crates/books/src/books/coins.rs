@@ -1,7 +1,5 @@
 //! The coins: each moves from unspent through spending to spent. It moves back only if its transaction was never sent.
 
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,13 +8,11 @@ use thistle_money::{Coin, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::Books;
+use super::ranks::Rank;
 use crate::fold::tables::{COINS, LARGEST, SMALLEST, UNCHECKED};
 
-/// [`SMALLEST`] in memory. A busy payer has few coins, but a scan of the store passes over all that it has lately spent.
-pub type Ranks = OnceCell<BTreeSet<(u64, OneTimeKey)>>;
-/// It is read once the coins are this few, and kept until they are that many.
-const RANKED_FROM: u64 = 1024;
-const RANKED_UNTIL: u64 = 65_536;
+/// A wallet with no more coins reads them all into its [ranks](super::ranks).
+const FEW_COINS: u64 = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum State {
@@ -89,11 +85,7 @@ impl Books {
                 &(input.amount.0, input.key),
             );
         }
-        if self.totals.unspent_coins >= RANKED_UNTIL {
-            self.ranks.take();
-        } else if let Some(ranks) = self.ranks.get_mut() {
-            ranks.insert((input.amount.0, input.key));
-        }
+        self.ranks.get_mut().insert((input.amount.0, input.key));
         self.frost.take_in(coin, self.totals.unspent_coins);
         if may_be_old && self.may_have_old_slot(&input.key)? {
             self.doubt(&input.key)?;
@@ -139,7 +131,7 @@ impl Books {
                 }
                 self.frost.coins.remove(key);
                 let units = coin.input.amount.0;
-                self.ranks.get_mut().map(|ranks| ranks.remove(&(units, *key)));
+                self.ranks.get_mut().remove(&(units, *key));
                 self.totals.unspent_units = self.totals.unspent_units.wrapping_sub(units);
                 self.totals.unspent_coins -= 1;
                 Some(coin)
@@ -227,33 +219,54 @@ impl Books {
         least: u64,
         mut visit: impl FnMut(u64, OneTimeKey) -> Result<bool, StoreError>,
     ) -> Result<(), StoreError> {
-        if self.ranks.get().is_none() && self.totals.unspent_coins <= RANKED_FROM {
-            let all = self.all_coins()?;
-            self.ranks.get_or_init(|| all.into_iter().collect());
+        let (mut ranks, least) = (self.ranks.borrow_mut(), (least, OneTimeKey(PublicKey([0; 32]))));
+        if ranks.end().is_some() && self.totals.unspent_coins <= FEW_COINS {
+            *ranks = self.all_coins()?.into_iter().collect();
         }
-        if let Some(ranks) = self.ranks.get() {
-            let mut coins = ranks.range((least, OneTimeKey(PublicKey([0; 32])))..);
-            while let Some((units, key)) = match end {
-                End::Smallest => coins.next(),
-                End::Largest => coins.next_back(),
-            } && visit(*units, *key)?
-            {}
-            return Ok(());
+        if matches!(end, End::Largest) && ranks.end().is_some() {
+            return self.scan_coins(end, &[], |(units, key)| visit(units, key)).map(drop);
         }
-        let from = match end {
-            End::Smallest => least.to_be_bytes(),
-            End::Largest => [0; 8],
-        };
+        let mut coins = ranks.from(least);
+        while let Some((units, key)) = match end {
+            End::Smallest => coins.next(),
+            End::Largest => coins.next_back(),
+        } {
+            if !visit(*units, *key)? {
+                return Ok(());
+            }
+        }
+        let Some(unread) = ranks.end() else { return Ok(()) };
+        let (units, key) = unread.max(least);
+        let mut is_adjacent = least <= unread;
+        let has_ended = self.scan_coins(end, &end.key(units, &key), |coin| {
+            is_adjacent = is_adjacent && ranks.extend_to(coin);
+            visit(coin.0, coin.1)
+        })?;
+        if has_ended && is_adjacent {
+            ranks.extend_to_all();
+        }
+        Ok(())
+    }
+
+    /// Returns whether `visit` has had them all.
+    fn scan_coins(
+        &self,
+        end: End,
+        from: &[u8],
+        mut visit: impl FnMut(Rank) -> Result<bool, StoreError>,
+    ) -> Result<bool, StoreError> {
         let mut goes_on = Ok(true);
-        self.store.scan(end.table(), &from, &mut |_, value| {
-            goes_on = decode(end.table(), value).and_then(|(units, key)| visit(units, key));
+        self.store.scan(end.table(), from, &mut |_, value| {
+            goes_on = decode(end.table(), value).and_then(&mut visit);
             if goes_on == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        goes_on.map(drop)
+        goes_on
     }
 
     pub fn is_frozen(&self, key: &OneTimeKey) -> bool {
-        self.frost.coins.contains_key(key)
+        let is_free =
+            || self.unspent(key).is_ok_and(|it| it.is_none_or(|it| !self.frost.blocks(&it)));
+        self.frost.coins.contains_key(key) || !self.frost.is_whole() && !is_free()
     }
 
     /// How many unspent coins are not frozen.

@@ -26,10 +26,16 @@ pub struct Frost {
     /// Where each unspent coin's key and parents lie, once a cell has been listed. A lost machine changes the
     /// list for minutes, and a shop cannot read a million coins each time. Spent coins linger here.
     places: Option<Vec<(Position, OneTimeKey)>>,
+    /// While the coins are being read for that: the last so far, in the order of [`Books::coins_after`].
+    unread_after: Option<(u64, OneTimeKey)>,
+    /// How often that has taken more than one step.
+    pub long_readings: u64,
 }
 
 /// [`Frost::places`] is dropped once it is longer than this, and than all unspent coins could make it.
 const FEW_PLACES: u64 = 4096;
+/// One step of the reading takes a few milliseconds.
+const COINS_PER_STEP: usize = 256;
 
 /// The keys whose cells a spend of the coin needs.
 fn needs(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
@@ -42,10 +48,19 @@ impl Frost {
             && (self.stalls.contains(&key.address()) || self.stuck.contains(key))
     }
 
+    /// Whether [`Self::coins`] has all that are frozen. If not, [`Books::read_for_frost`] is to find the rest.
+    pub fn is_whole(&self) -> bool {
+        self.unread_after.is_none()
+    }
+
+    pub(crate) fn blocks(&self, coin: &Coin) -> bool {
+        needs(coin).any(|key| self.hides(key))
+    }
+
     /// Takes one more of so many `unspent` coins.
     pub(crate) fn take_in(&mut self, coin: &Coin, unspent: u64) {
-        self.places
-            .take_if(|it| it.len() as u64 > FEW_PLACES.max(unspent * (MAX_INPUTS as u64 + 1)));
+        let most = FEW_PLACES.max(unspent * (MAX_INPUTS as u64 + 1));
+        self.places.take_if(|it| it.len() as u64 > most && self.unread_after.is_none());
         if let Some(places) = &mut self.places {
             places.extend(needs(coin).map(|key| (position_of(&key.address()), coin.input.key)));
         }
@@ -53,7 +68,7 @@ impl Frost {
     }
 
     fn judge(&mut self, coin: &Coin) {
-        if needs(coin).any(|key| self.hides(key)) {
+        if self.blocks(coin) {
             self.coins.insert(coin.input.key, coin.input.amount.0);
         }
     }
@@ -64,10 +79,11 @@ impl Books {
         // The flag is unused, and kept for the encoding.
         (self.frost.stalls, _) =
             self.store.load::<(Stalls, bool)>(STALLS, b"list")?.unwrap_or_default();
-        self.find_frozen_coins(&Stalls::default())
+        self.find_frozen_coins(&Stalls::default())?;
+        self.finish_frost()
     }
 
-    /// Returns the list that it replaces.
+    /// Returns the list that it replaces. The first that has a cell may leave the frost less than [whole](Frost::is_whole).
     pub fn set_stalls(&mut self, now: Time, stalls: Stalls) -> Result<Stalls, StoreError> {
         if stalls.cells().iter().any(|cell| !self.frost.stalls.covers(*cell)) {
             self.frost.listed_at = Some(now);
@@ -97,7 +113,30 @@ impl Books {
             return Ok(());
         }
         self.frost.places = None;
-        self.find_frozen_coins(&Stalls::default())
+        self.find_frozen_coins(&Stalls::default())?;
+        self.finish_frost()
+    }
+
+    /// One more step towards a [whole](Frost::is_whole) list of the frozen coins.
+    pub fn read_for_frost(&mut self) -> Result<(), StoreError> {
+        self.frost.unread_after.map_or(Ok(()), |last| self.read_places(Some(last)))
+    }
+
+    /// All the steps that are left.
+    pub fn finish_frost(&mut self) -> Result<(), StoreError> {
+        while !self.frost.is_whole() {
+            self.read_for_frost()?;
+        }
+        Ok(())
+    }
+
+    fn read_places(&mut self, after: Option<(u64, OneTimeKey)>) -> Result<(), StoreError> {
+        let coins = self.coins_after(after, COINS_PER_STEP)?;
+        for (_, key) in &coins {
+            self.unspent(key)?.inspect(|it| self.frost.take_in(it, self.totals.unspent_coins));
+        }
+        self.frost.unread_after = coins.get(COINS_PER_STEP - 1).copied();
+        Ok(())
     }
 
     /// Those that were frozen by the list `before` are known.
@@ -113,9 +152,8 @@ impl Books {
             }
         } else if !stalls.is_empty() {
             self.frost.places = Some(Vec::new());
-            for (_, key) in self.all_coins()? {
-                self.unspent(&key)?.inspect(|it| self.frost.take_in(it, self.totals.unspent_coins));
-            }
+            self.read_places(None)?;
+            self.frost.long_readings += u64::from(!self.frost.is_whole());
         }
         let doubted = self.range::<OneTimeKey>(UNCHECKED, &[], usize::MAX)?;
         self.doubted_coins =

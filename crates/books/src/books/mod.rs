@@ -15,6 +15,7 @@ mod name_cancels;
 mod orders;
 mod pending;
 mod postings;
+mod ranks;
 mod remarks;
 mod requests;
 mod stops;
@@ -23,7 +24,7 @@ mod trade;
 mod transfers;
 mod twins;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::{Rc, Weak};
@@ -93,7 +94,7 @@ pub struct Books {
     saved_totals: Totals,
     /// The last entry that a crash cannot take back.
     pub durable_sequence: u64,
-    ranks: coins::Ranks,
+    ranks: RefCell<ranks::Ranks>,
     foreseen: foresight::Foreseen,
     /// The last answer of [`Books::are_full`], until a claim is parked or dropped. Each note asks.
     are_full: Cell<Option<bool>>,
@@ -156,7 +157,7 @@ impl Books {
             store,
             saved_totals: totals.clone(),
             durable_sequence: totals.last_sequence,
-            ranks: coins::Ranks::default(),
+            ranks: RefCell::default(),
             foreseen: foresight::Foreseen::default(),
             are_full: Cell::default(),
             unpreviewed_names: None,

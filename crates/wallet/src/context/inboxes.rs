@@ -89,7 +89,7 @@ impl Context {
     }
 
     /// The same, but without the known notes, and perhaps those before the inboxes' bookmarks. The caller moves those on to the ones
-    /// that this gives, once the notes have had their attempts.
+    /// that this gives, once the notes have their claims.
     pub async fn list_news(
         &self,
         address_number: u32,

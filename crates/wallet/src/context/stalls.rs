@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use thistle_books::{Destination, Order, Plan};
+use thistle_books::{Books, Destination, Order, Plan};
 use thistle_client::{Stalls, spare_inbox};
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
@@ -72,7 +72,33 @@ impl Context {
         if self.read(|books| Ok(books.frost.stalls.cells().iter().any(|it| !stalls.lists(it))))? {
             self.notice(Notice::Reopening);
         }
+        let was_whole = self.knows_frozen_coins();
         self.write(|books| books.set_stalls(client.now(), Stalls::clone(&stalls)))?;
+        if !self.is_online() {
+            self.write(Books::finish_frost)?;
+        } else if was_whole && !self.knows_frozen_coins() {
+            self.spawn(async |this| this.find_frozen_coins().await);
+        }
+        self.coins_changed();
+        Ok(())
+    }
+
+    /// If not, no frozen coin is offered all the same, but some count as spendable.
+    pub fn knows_frozen_coins(&self) -> bool {
+        self.books.borrow().frost.is_whole()
+    }
+
+    pub async fn await_frozen_coins(&self) -> Result<()> {
+        self.until([&self.written], || Ok(self.knows_frozen_coins())).await
+    }
+
+    /// A shop may have millions to read, and sells and pays meanwhile.
+    async fn find_frozen_coins(&self) -> Result<()> {
+        while !self.knows_frozen_coins() {
+            // The host sends and receives only between its turns.
+            self.client().sleep(Duration::from_micros(1)).await;
+            self.write(Books::read_for_frost)?;
+        }
         self.coins_changed();
         Ok(())
     }

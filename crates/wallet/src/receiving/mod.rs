@@ -5,6 +5,7 @@
 
 mod addresses;
 mod attempt;
+mod backlog;
 mod collections;
 mod dates;
 mod handover;
@@ -16,7 +17,10 @@ mod repost;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
@@ -33,6 +37,7 @@ pub use handover::treasury_delivery;
 
 use crate::context::{News, Notice, Result, part};
 use crate::old::Old;
+use backlog::Backlog;
 use dates::Line;
 use memos::Memos;
 use overflow::Overflow;
@@ -71,6 +76,14 @@ pub(crate) enum Cue {
     Turn,
 }
 
+/// A note that an inbox has just shown.
+struct Listed<'a> {
+    receiver: &'a Arc<Receiver>,
+    claim: Claim,
+    /// Unless that is still to be done.
+    opened: Option<Box<Result<Received, NoteError>>>,
+}
+
 part! {
     /// What this run is doing about its claims.
     pub(crate) struct Receiving(context, old: Old) {
@@ -82,6 +95,7 @@ part! {
         wary_until: Cell<Time>,
         /// Claims that some task is working on, and who waits for each.
         active: RefCell<BTreeMap<Hash, Notify>>,
+        backlog: Backlog,
         /// Parked claims that may be final for all we know, and since when.
         unanswered: RefCell<BTreeMap<Hash, Time>>,
         /// The last finding of each other parked claim that this run has tried.
@@ -94,8 +108,8 @@ part! {
         checks: Checks,
         /// The task that will give a parked claim its next turn.
         alarms: RefCell<BTreeMap<Hash, u64>>,
-        /// The latest notes that have had an attempt.
-        recent: RefCell<Recent<(u32, NoteId), ()>> = Recent::new(RECENT_NOTES).into(),
+        /// The latest notes that have had an attempt, and whether a look has given it ahead of the watch.
+        recent: RefCell<Recent<(u32, NoteId), Cell<bool>>> = Recent::new(RECENT_NOTES).into(),
         /// Searches that are reading the log beside their listed notes' attempts.
         log_readings: Cell<usize>,
         filter: RefCell<Option<Filter>>,
@@ -145,13 +159,23 @@ impl Receiving {
         answered.iter().any(|(id, finding)| is_meant(*finding) && memos.may_bear(id, memo))
     }
 
-    /// Whether the note's claim is sure to be active, parked or over.
+    /// Whether the note's claim is sure to be [open](Self::open_claims) or over.
     pub fn has_met(&self, address_number: u32, note: NoteId) -> bool {
         self.recent.borrow().get(&(address_number, note)).is_some()
     }
 
-    fn meet(&self, claim: &Claim) {
-        self.recent.borrow_mut().insert((claim.address_number, NoteId::of(&claim.note)), ());
+    /// Returns the claim's id.
+    fn meet(&self, claim: &Claim, is_by_look: bool) -> Hash {
+        let (id, note) = (claim.id(), (claim.address_number, NoteId::of(&claim.note)));
+        self.recent.borrow_mut().insert(note, is_by_look.into());
+        self.notice(Notice::Heard(News::Note(id)));
+        id
+    }
+
+    /// Whether a look has taken the note that the watch now shows. That is told once. A wallet that is behind would
+    /// otherwise try, log and clear each note twice.
+    pub fn has_overtaken_watch(&self, address_number: u32, note: NoteId) -> bool {
+        self.recent.borrow().get(&(address_number, note)).is_some_and(Cell::take)
     }
 
     /// Whether every claim with this memo, or with any, has had an answer. One that is paid and waits for the
@@ -165,15 +189,18 @@ impl Receiving {
 
     /// Waits for room to take one more note.
     pub async fn permit(&self) -> Permit {
-        self.attempts.acquire().await
+        let mut permit = pin!(self.attempts.acquire());
+        if let Poll::Ready(permit) = poll_fn(|it| Poll::Ready(permit.as_mut().poll(it))).await {
+            return permit;
+        }
+        let _backlog = self.client().backlog();
+        permit.await
     }
 
     /// Gives a note from an inbox one attempt. The caller holds a permit.
     pub async fn take(&self, receiver: &Arc<Receiver>, claim: Claim, cue: Cue) -> Result<()> {
-        self.meet(&claim);
-        let id = claim.id();
-        self.notice(Notice::Heard(News::Note(id)));
-        self.step(id, Some((receiver, claim)), cue).await
+        let id = self.meet(&claim, false);
+        self.step(id, Some(Listed { receiver, claim, opened: None }), cue).await
     }
 
     /// Gives each of these parked claims one attempt.
@@ -191,6 +218,7 @@ impl Receiving {
     async fn retry_one(&self, id: Hash, is_urgent: bool) -> Result<()> {
         let retry = self.run(async move |this| {
             // No place is held while another attempt is under way.
+            this.until_unqueued(&id).await;
             this.until_idle(&id).await;
             let Receiving { attempts, asked_retries, .. } = &*this;
             let queue = if is_urgent { attempts } else { this.queue_of(&id, asked_retries) };
@@ -207,19 +235,21 @@ impl Receiving {
         Ok(ids.into_iter().collect())
     }
 
-    /// Those, and the ones that have an attempt under way.
+    /// Those, and the ones whose attempt is under way or to come, in order.
     pub fn open_claims(&self) -> Result<Vec<Hash>> {
-        let mut ids = BTreeSet::from_iter(self.waiting_claims()?);
-        ids.extend(self.active.borrow().keys());
-        Ok(ids.into_iter().collect())
+        let mut ids = self.waiting_claims()?;
+        ids.extend(self.active.borrow().keys().chain(self.backlog.claims.borrow().keys()));
+        ids.sort();
+        ids.dedup();
+        Ok(ids)
     }
 
     /// The memos of the claims that were open at this call and still are, or `None` if some may have any.
     pub async fn open_memos(&self) -> Result<Option<BTreeSet<String>>> {
         let mut ids = self.open_claims()?;
         for id in &ids {
-            let is_opened =
-                || Ok(self.memos.borrow().knows(id) || !self.active.borrow().contains_key(id));
+            let is_taken = || self.active.borrow().contains_key(id) || self.backlog.has(id);
+            let is_opened = || Ok(self.memos.borrow().knows(id) || !is_taken());
             self.until([&self.opened], is_opened).await?;
         }
         let open = self.open_claims()?;
@@ -265,9 +295,15 @@ impl Receiving {
         self.overflow.borrow_mut().release(id);
         self.unanswered.borrow_mut().remove(id);
         self.answered.borrow_mut().remove(id);
-        self.memos.borrow_mut().forget(id);
-        self.alarms.borrow_mut().remove(id).into_iter().for_each(|it| self.abort(it));
+        self.forget(id);
         Ok(())
+    }
+
+    fn forget(&self, id: &Hash) {
+        if !self.backlog.has(id) {
+            self.memos.borrow_mut().forget(id);
+        }
+        self.alarms.borrow_mut().remove(id).into_iter().for_each(|it| self.abort(it));
     }
 
     /// Sees that every parked claim will have a turn, in a wallet that has just gone online.
@@ -301,13 +337,8 @@ impl Receiving {
         }
     }
 
-    /// The only way in which a claim moves. `listed` is its note, if an inbox has just shown it.
-    async fn step(
-        &self,
-        id: Hash,
-        listed: Option<(&Arc<Receiver>, Claim)>,
-        cue: Cue,
-    ) -> Result<()> {
+    /// The only way in which a claim moves.
+    async fn step(&self, id: Hash, listed: Option<Listed<'_>>, cue: Cue) -> Result<()> {
         let active = &self.active;
         // An attempt that began before the caller did may be out of date, so it is no substitute.
         self.until_idle(&id).await;
@@ -319,23 +350,25 @@ impl Receiving {
         result
     }
 
-    async fn step_alone(
-        &self,
-        id: Hash,
-        listed: Option<(&Arc<Receiver>, Claim)>,
-        cue: Cue,
-    ) -> Result<()> {
-        let (receiver, listed) = listed.unzip();
+    async fn step_alone(&self, id: Hash, listed: Option<Listed<'_>>, cue: Cue) -> Result<()> {
+        let (receiver, listed, opened) = match listed {
+            Some(Listed { receiver, claim, opened }) => (Some(receiver), Some(claim), opened),
+            None => (None, None, None),
+        };
         let parked = self.read(|books| books.parked(&id))?;
         let parked = parked.or_else(|| self.overflow.borrow().get(&id));
         let Some(claim) = parked.or(listed) else { return Ok(()) };
         let place = matches!(cue, Cue::Watch | Cue::Listing).then(|| self.line.join(id));
-        let opened = self.client().compute(self.opening(&claim, receiver)).await;
+        let opened = match opened {
+            Some(opened) => *opened,
+            None => self.client().compute(self.opening(&claim, receiver)).await,
+        };
         let received = opened.as_ref().ok();
         let place = place.zip(received).map(|(place, it)| place.by_date(it));
         if let (Some(holds), Ok(received)) = (&*self.filter.borrow(), &opened)
             && holds(&received.memo)
         {
+            self.memos.borrow_mut().forget(&id);
             self.held.borrow_mut().push(claim);
             return Ok(());
         }
@@ -355,10 +388,7 @@ impl Receiving {
             self.answered.borrow_mut().insert(id, finding);
         }
         match (finding, age) {
-            (_, None) => {
-                self.memos.borrow_mut().forget(&id);
-                self.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| self.abort(it))
-            }
+            (_, None) => self.forget(&id),
             (Finding::Unknown, _) => {
                 self.unanswered.borrow_mut().insert(id, silent_since);
                 self.set_alarm(id, (self.since(silent_since) / 16).min(MAX_UNANSWERED_GAP));
@@ -399,7 +429,7 @@ impl Receiving {
         }
         overflow.release(&id);
         let now_unix_ms = self.unix_ms();
-        self.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))
+        self.write(|books| books.advance(id, claim, finding, cue != Cue::Turn, now_unix_ms))
     }
 
     /// Gives a parked claim its next turn after `gap`, if the wallet is online.

@@ -12,29 +12,21 @@
 //! to a person comes from [`Wallet::checked_balance`](crate::Wallet::checked_balance), which looks again, and asks after every coin,
 //! or from [`Wallet::recent_balance`](crate::Wallet::recent_balance), which may leave that to a [pass](super::passes).
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
 use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select, try_join};
-use thistle_books::{Books, WalletError};
-use thistle_client::sync::Notify;
+use futures_util::future::{Either, select};
+use thistle_books::Books;
 use thistle_protocol::Time;
 
+use super::looks::Scope;
 use super::search::Search;
 use super::{Incomplete, Watching};
-use crate::context::{Interest, Result};
+use crate::context::Result;
 use crate::dispatcher::Balance;
 use crate::receiving::Outlook;
 
-/// The pause after a look, and what each waiting note or coin adds. A long one would outlast a caller's patience.
-const LOOK_GAP: Duration = Duration::from_millis(20);
-const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
-const MAX_LOOK_GAP: Duration = Duration::from_millis(500);
-/// So many add nothing to the pause.
-const FREE_ITEMS: u64 = 256;
 /// A balance's patience begins anew if so many coins and notes have had an answer within it, up to so many times.
 const STEADY_ANSWERS: u64 = 128;
 const MAX_PATIENCES: u32 = 4;
@@ -51,51 +43,11 @@ pub(crate) struct Freshness {
     /// The doubts when the last whole search began.
     searched: Cell<Option<u64>>,
     /// This run has had a head decided, or no other has gone before it.
-    has_confirmed: Cell<bool>,
+    pub(super) has_confirmed: Cell<bool>,
     /// A sync is running for orders that the balance does not cover.
     pub is_sought: Cell<bool>,
-    /// The kinds of look that are under way, or whose pause is.
-    looks: RefCell<BTreeMap<Scope, Rc<Looks>>>,
-    /// The memos of the notes that the last look for news left open, if it knew them all. No other needs a look.
-    open_memos: RefCell<Option<BTreeSet<String>>>,
     /// How many coins and waiting notes have been asked after.
     answers: Cell<u64>,
-}
-
-/// Looks of one kind. They run one at a time, and each serves all who asked before it began.
-#[derive(Default)]
-struct Looks {
-    wanted: Cell<u64>,
-    begun: Cell<u64>,
-    ended: Cell<u64>,
-    /// The last that had an answer for each coin that it asked after.
-    answered: Cell<u64>,
-    /// When the most patient caller gives up.
-    deadline: Cell<Time>,
-    has_task: Cell<bool>,
-    has_ended: Notify,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Scope {
-    /// The inboxes and the log, without the notes that wait.
-    News,
-    /// The waiting notes with one memo. It follows a look for news.
-    Memo(String),
-    /// Every incoming payment.
-    Receipts,
-    /// Those, and what has been spent.
-    Coins,
-    /// The coins' own keys, with which other software may have signed. It follows a look for coins.
-    Keys,
-    /// Income and spending of one [moment](crate::watching::moments).
-    Moment,
-}
-
-impl Scope {
-    fn memo(&self) -> Option<&str> {
-        if let Self::Memo(memo) = self { Some(memo) } else { None }
-    }
 }
 
 /// The beginning of a search.
@@ -110,8 +62,6 @@ impl Freshness {
             searched: Cell::new(None),
             has_confirmed: Cell::new(books.is_new && !books.totals.restoring),
             is_sought: Cell::new(false),
-            looks: RefCell::default(),
-            open_memos: RefCell::default(),
             answers: Cell::new(0),
         }
     }
@@ -190,7 +140,8 @@ impl Watching {
     }
 
     fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {
-        let are_coins_checked = || self.read(|books| Ok(books.doubted_coins == 0));
+        let are_coins_checked =
+            || self.read(|books| Ok(books.doubted_coins == 0 && books.frost.is_whole()));
         knows_the_past
             && self.receiving.are_all_answered(scope.memo())
             && (*scope != Scope::Coins || are_coins_checked() == Ok(true))
@@ -216,7 +167,7 @@ impl Watching {
     }
 
     /// The result of `work`, or `None` once few coins and notes have had an answer within one `patience`.
-    async fn while_answered<T>(
+    pub(super) async fn while_answered<T>(
         &self,
         patience: Duration,
         work: impl Future<Output = T>,
@@ -249,6 +200,8 @@ impl Watching {
         let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.progress());
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
+        let long_readings = || self.books.borrow().frost.long_readings;
+        let readings_before = long_readings();
         let uses_pass = may_use_pass && self.has_many_coins();
         let mut checked_unix_ms = None;
         if outlook == Outlook::Complete && uses_pass {
@@ -275,6 +228,10 @@ impl Watching {
         // A cell may have reopened meanwhile.
         let coins_checked_unix_ms = checked_unix_ms.filter(|_| self.last_pass().is_some());
         if uses_pass && coins_checked_unix_ms.is_none() {
+            outlook = Outlook::Behind;
+        }
+        // Or the first may have been listed, and its coins were still being sought.
+        if long_readings() != readings_before {
             outlook = Outlook::Behind;
         }
         let mut balance = Balance { coins_checked_unix_ms, ..balance.into() };
@@ -333,8 +290,7 @@ impl Watching {
         let (freshness, deadline) = (&self.freshness, self.now() + patience);
         let is_hopeless = || self.is_hidden(scope);
         let is_confirmed = || self.knows(scope, freshness.knows_the_past()) && !is_hopeless();
-        let is_closed =
-            |memo| freshness.open_memos.borrow().as_ref().is_some_and(|it| !it.contains(memo));
+        let is_closed = |memo| self.looks.has_closed(memo);
         let confirm = async {
             (scope.memo().is_none() || self.look_by(&Scope::News, deadline).await)
                 && (scope.memo().is_some_and(is_closed) || self.look_by(scope, deadline).await)
@@ -356,86 +312,6 @@ impl Watching {
             }
         }
         false
-    }
-
-    pub(super) async fn look_for_moment(&self, deadline: Time) -> bool {
-        self.look_by(&Scope::Moment, deadline).await
-    }
-
-    /// Waits for the end of a look that begins after this call. False if some coin had no answer.
-    async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
-        let looks = Rc::clone(self.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
-        let number = looks.begun.get() + 1;
-        looks.deadline.update(|it| it.max(deadline));
-        looks.wanted.update(|wanted| wanted.max(number));
-        if !looks.has_task.replace(true) {
-            let (scope, looks) = (scope.clone(), Rc::clone(&looks));
-            self.spawn(async move |this| {
-                this.keep_looking(&scope, &looks).await;
-                looks.has_task.set(false);
-                this.freshness.looks.borrow_mut().remove(&scope);
-                Ok(())
-            });
-        }
-        self.until([&looks.has_ended], || Ok(looks.ended.get() >= number)).await.is_ok()
-            && looks.answered.get() >= number
-    }
-
-    async fn keep_looking(&self, scope: &Scope, looks: &Looks) {
-        while looks.ended.get() < looks.wanted.get() {
-            looks.begun.update(|count| count + 1);
-            let items = self.look_once(scope, looks.deadline.get()).await;
-            // A silent coin hides no receipt, and no search would ask after it.
-            if items.is_ok() || *scope != Scope::Keys {
-                looks.answered.set(looks.begun.get());
-            }
-            if items.is_err() && *scope != Scope::Keys {
-                self.doubt();
-            }
-            let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
-            let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
-            looks.ended.set(looks.begun.get());
-            looks.has_ended.notify_all();
-            self.signal.notify_all();
-            self.client().sleep(gap.min(MAX_LOOK_GAP)).await;
-        }
-    }
-
-    /// Returns how many waiting notes or coins it has asked after.
-    async fn look_once(&self, scope: &Scope, deadline: Time) -> Result<u64> {
-        let search = Search::new(self);
-        Ok(match scope {
-            Scope::News => {
-                let found = search.find_news(None, Interest::Receipts).await;
-                let open_memos = self.receiving.open_memos().await?;
-                // The history shows an entry only once it is on disk.
-                self.durable().await?;
-                self.freshness.open_memos.replace(open_memos);
-                found.map(|()| 0)?
-            }
-            Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
-            Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
-            Scope::Coins => {
-                let pass = self.begin_pass();
-                let confirm = async {
-                    let is_needless = self.freshness.has_confirmed.get() || self.is_watch_only();
-                    if is_needless { Ok(()) } else { self.confirm_log().await }
-                };
-                let (notes, ()) = try_join(search.find_receipts(Interest::Money), confirm).await?;
-                search.check_spending().await?;
-                self.passes.by_look.set(Some(pass));
-                notes as u64
-            }
-            Scope::Moment => self.renew_moment().await.map(|()| 0)?,
-            Scope::Keys => {
-                // It outlasts its callers, so that a later balance has its date.
-                let (pass, check) = (self.passes.by_look.get(), self.dispatcher.check_coins(None));
-                let checked = self.while_answered(deadline - self.now(), check).await;
-                checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
-                pass.into_iter().for_each(|it| self.end_pass(it));
-                self.read(|books| Ok(books.totals.unspent_coins))?
-            }
-        })
     }
 
     /// What was out of reach may hold notes. But a lost machine changes the list for minutes, and every online wallet

@@ -3,6 +3,7 @@
 //! ```text
 //! freshness  the one test of "up to date"
 //! closing    the one test of "complete" for a period
+//! looks      which the callers of a running wallet share
 //! search     finds what happened while this copy was not looking
 //! moments    adds up income and spending of one moment
 //! passes     ask after many coins in the background
@@ -12,6 +13,7 @@
 
 mod closing;
 mod freshness;
+mod looks;
 mod moments;
 mod online;
 mod passes;
@@ -29,6 +31,7 @@ use crate::orders::Orders;
 use crate::receiving::Receiving;
 use crate::transfers::Transfers;
 use freshness::Freshness;
+use looks::Looks;
 use moments::Moments;
 use online::Online;
 use passes::Passes;
@@ -38,6 +41,7 @@ part! {
         context, transfers: Transfers, old: Old, receiving: Receiving, dispatcher: Dispatcher, orders: Orders
     ) {
         freshness: Freshness = Freshness::new(&context.books.borrow()),
+        looks: Looks,
         moments: Moments,
         passes: Passes,
         online: Online = Online::new(context.now()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{select, try_join, try_join5};
 use thistle_books::{Claim, WalletError};
-use thistle_client::Watch;
+use thistle_client::{NoteId, Watch};
 use thistle_money::Note;
 use thistle_protocol::Time;
 
@@ -210,6 +210,9 @@ impl Watching {
             let (note, is_pushed) = watch.next_with_news().await;
             let cue = if is_pushed { Cue::Push } else { Cue::Watch };
             seen(&note);
+            if self.receiving.has_overtaken_watch(number, NoteId::of(&note)) {
+                continue;
+            }
             let claim = Claim::new(number, note);
             let (permit, receiver) = (self.receiving.permit().await, Arc::clone(&receiver));
             self.spawn(async move |this| {

@@ -5,7 +5,7 @@
 //!                   └─► read the log ──────┘                   └─► log, and clear
 //! ```
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,13 +19,20 @@ use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
 use super::Watching;
-use crate::context::{Interest, News, Result};
+use crate::context::{Interest, Result};
 use crate::receiving::{Cue, Outlook};
 
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 type Listing = (u32, Arc<Receiver>, (Vec<Note>, Result<()>));
+
+/// What the inboxes of one address have had since their bookmarks.
+struct NewNotes {
+    number: u32,
+    notes: Vec<Note>,
+    bookmarks: [Bookmarks; 2],
+}
 
 /// How a search ends with the log.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,7 +125,8 @@ impl<'a> Search<'a> {
         let watching = self.watching;
         let (coins, transfers) =
             join(watching.old.check_old_coins(), watching.transfers.check_transfers()).await;
-        coins.and(transfers).and(watching.heed_stalls())
+        coins.and(transfers).and(watching.heed_stalls())?;
+        watching.await_frozen_coins().await
     }
 
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns
@@ -129,56 +137,52 @@ impl<'a> Search<'a> {
     pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize> {
         let (watching, receiving) = (self.watching, &self.watching.receiving);
         let (open, parked) = (receiving.open_claims()?, receiving.waiting_claims()?);
-        let parked = parked.iter().filter(|id| open.binary_search(id).is_ok()).count();
         let (listed, retried) =
-            join(self.find_news(Some(&open), interest), receiving.retry(open.clone())).await;
+            join(self.find_news(&open, interest), receiving.retry(open.clone())).await;
         listed.and(retried)?;
         // The history shows an entry only once it is on disk.
-        watching.durable().await.map(|()| parked)
+        watching.durable().await.map(|()| parked.len())
     }
 
-    /// The same for the payments with one memo, after [`Self::find_news`].
+    /// The same for the payments with one memo, after [`Self::end_news`].
     pub async fn find_receipts_with(&self, memo: &str) -> Result<usize> {
         let receiving = &self.watching.receiving;
         let tried = receiving.retry_with(memo).await?;
         self.watching.durable().await.map(|()| tried)
     }
 
-    /// Tries the notes that this run has not met, and reads the log. Given the claims that were `open`
-    /// before, it also tries those that the watch meets meanwhile, which the listings leave out.
-    pub async fn find_news(&self, open: Option<&[Hash]>, interest: Interest<'_>) -> Result<()> {
+    /// Tries the notes that this run has not met, and reads the log. It also tries those that the watch has met since
+    /// the claims were `open`, which the listings leave out.
+    async fn find_news(&self, open: &[Hash], interest: Interest<'_>) -> Result<()> {
+        let (watching, receiving) = (self.watching, &self.watching.receiving);
         let mut done = BTreeSet::new();
         // The log may tell of more addresses.
-        while let numbers @ [_, ..] =
-            &Vec::from_iter(self.watching.address_numbers()?.filter(|it| done.insert(*it)))[..]
-        {
-            self.find_new_notes(numbers, open, interest).await?;
+        while let numbers @ [_, ..] = &self.addresses_beyond(&mut done)?[..] {
+            let listed = self.list_new_notes(numbers).await?;
+            let mut met = receiving.open_claims()?;
+            met.retain(|id| open.binary_search(id).is_err());
+            let (claimed, retried, caught_up) =
+                join3(self.queue(listed), receiving.retry(met), watching.catch_up(interest)).await;
+            claimed.and(retried).and(caught_up)?;
         }
         Ok(())
     }
 
-    async fn find_new_notes(
-        &self,
-        numbers: &[u32],
-        open: Option<&[Hash]>,
-        interest: Interest<'_>,
-    ) -> Result<()> {
-        let (watching, receiving) = (self.watching, &self.watching.receiving);
-        let (listed, bookmarks) = self.list_new_notes(numbers).await?;
-        let mut met = Vec::new();
-        if let Some(open) = open {
-            met = receiving.open_claims()?;
-            met.retain(|id| open.binary_search(id).is_err());
+    /// The first half of a look for news opens a claim for each note that this run has not met. Returns the addresses.
+    pub async fn begin_news(&self) -> Result<BTreeSet<u32>> {
+        let mut done = BTreeSet::new();
+        drop(self.queue(self.list_new_notes(&self.addresses_beyond(&mut done)?).await?));
+        Ok(done)
+    }
+
+    /// The second reads the log, into which another copy may have moved a note.
+    pub async fn end_news(&self, mut done: BTreeSet<u32>) -> Result<()> {
+        self.watching.catch_up(Interest::Receipts).await?;
+        while let numbers @ [_, ..] = &self.addresses_beyond(&mut done)?[..] {
+            drop(self.queue(self.list_new_notes(numbers).await?));
+            self.watching.catch_up(Interest::Receipts).await?;
         }
-        let claims =
-            listed.into_iter().map(|(receiver, claim)| take_listed(watching, receiver, claim));
-        let (claimed, retried, caught_up) =
-            join3(try_join_all(claims), receiving.retry(met), watching.catch_up(interest)).await;
-        claimed?;
-        for (number, bookmarks) in numbers.iter().zip(bookmarks) {
-            watching.inboxes(*number).bookmarks.replace(bookmarks);
-        }
-        retried.and(caught_up)
+        Ok(())
     }
 
     /// Gives an attempt to each note that this run has not met.
@@ -187,35 +191,37 @@ impl<'a> Search<'a> {
     }
 
     /// The same, but it returns once they are listed, with the end of their attempts.
-    pub async fn begin_new_notes(&self) -> Result<impl Future<Output = Result<()>>> {
-        let (listed, _) =
-            self.list_new_notes(&Vec::from_iter(self.watching.address_numbers()?)).await?;
-        let take = |(receiver, claim): (_, Claim)| {
-            self.watching.moments.hear(News::Note(claim.id()));
-            take_listed(self.watching, receiver, claim)
-        };
-        Ok(try_join_all(listed.into_iter().map(take)).map_ok(drop))
+    pub async fn begin_new_notes(&self) -> Result<impl Future<Output = Result<()>> + use<'a>> {
+        let numbers = Vec::from_iter(self.watching.address_numbers()?);
+        Ok(self.queue(self.list_new_notes(&numbers).await?))
     }
 
-    async fn list_new_notes(
-        &self,
-        numbers: &[u32],
-    ) -> Result<(Vec<(Arc<Receiver>, Claim)>, Vec<[Bookmarks; 2]>)> {
+    /// The numbers that are not yet in `done`, which gets them.
+    fn addresses_beyond(&self, done: &mut BTreeSet<u32>) -> Result<Vec<u32>> {
+        Ok(self.watching.address_numbers()?.filter(|it| done.insert(*it)).collect())
+    }
+
+    async fn list_new_notes(&self, numbers: &[u32]) -> Result<Vec<NewNotes>> {
         let watching = self.watching;
         let list = async |&number| {
             let has_met = |note| watching.receiving.has_met(number, note);
             let listed = watching.list_news(number, has_met).await;
-            listed.map(|(notes, bookmarks)| ((number, notes), bookmarks))
+            listed.map(|(notes, bookmarks)| NewNotes { number, notes, bookmarks })
         };
-        let (listings, bookmarks): (Vec<_>, _) =
-            try_join_all(numbers.iter().map(list)).await?.into_iter().unzip();
-        let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
-            |(number, notes)| {
-                let receiver = Arc::new(watching.keys.view.receiver(number));
-                notes.into_iter().map(move |note| (Arc::clone(&receiver), Claim::new(number, note)))
-            },
-        );
-        Ok((claims.collect(), bookmarks))
+        try_join_all(numbers.iter().map(list)).await
+    }
+
+    /// Opens their claims with this call, and gives the end of their attempts.
+    fn queue(&self, listed: Vec<NewNotes>) -> impl Future<Output = Result<()>> + use<'a> {
+        let (watching, mut attempts) = (self.watching, Vec::new());
+        for NewNotes { number, notes, bookmarks } in listed {
+            let receiver = LazyCell::new(|| Arc::new(watching.keys.view.receiver(number)));
+            let queue =
+                |note| watching.receiving.queue(Arc::clone(&receiver), Claim::new(number, note));
+            attempts.extend(notes.into_iter().map(queue));
+            watching.inboxes(number).bookmarks.replace(bookmarks);
+        }
+        try_join_all(attempts).map_ok(drop)
     }
 
     /// What a search would find. It changes nothing on the network.

@@ -23,6 +23,7 @@ use thistle_money::{Amount, OneTimeKey, TxId};
 use thistle_protocol::Time;
 
 use super::Watching;
+use super::looks::Scope;
 use super::search::Search;
 use crate::context::{Interest, News, Result};
 use crate::dispatcher::{Balance, LastBalance};
@@ -265,7 +266,7 @@ impl Watching {
 
     /// A moment after this call, from a look that callers share.
     async fn shared_moment(&self, deadline: Time) -> Option<Moment> {
-        self.look_for_moment(deadline).await.then(|| self.moments.found.get())?
+        self.look_by(&Scope::Moment, deadline).await.then(|| self.moments.found.get())?
     }
 
     /// The work of such a look.
