@@ -1,11 +1,14 @@
 # One hung disk stops a machine's restarts and metrics
 
-**Open.** **Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent tester (a model) of the operator's tools.
 
-**How it shows.** One node's mount stopped answering. Another node then crashed, and `thistle nodes run` did not start it until the mount was back. `/metrics` and `nodes list` hung too.
+**How it showed.** One node's mount stopped answering. Another node then crashed, and `thistle nodes run` did not start it until the mount was back. `/metrics` and `nodes list` hung too.
 
 **Cause.** `Folder::names`, `Folder::copies` and `Tenant::of` look into every node's directory, on the supervisor's one thread. The scraper lists the nodes in the same way.
 
-**Left to try.** Look into each directory on a thread of its own, with a time limit. A directory that does not answer must keep the key that it last had, or its backup would be started.
+**Fix.** Every look into a node's directory has a thread of its own and 4 s. A directory that outlasts that gets no further thread until the first ends, and keeps the key that it last had, as a missing disk does.
+`list` names it, `upgrade` passes it over, and `add`, `leave`, `retire` and `service` refuse at once.
 
-**Test.** `a_supervisor_starts_a_node_while_the_disk_of_another_hangs`, in `crates/thistle/tests/commands/unattended.rs`, is expected to fail. A pipe in place of the key file stands for the mount.
+**Cost.** Two short threads for each node every 2 s.
+
+**Test.** `a_supervisor_starts_a_node_while_the_disk_of_another_hangs`, in `crates/thistle/tests/commands/unattended.rs`. A pipe in place of the key file stands for the mount.

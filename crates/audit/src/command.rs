@@ -19,7 +19,7 @@ use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
-use crate::{Audit, AuditVerdict, Error, Fault, Progress, Round, Verification, Walker};
+use crate::{Audit, AuditVerdict, Error, Progress, Verification, Walker};
 
 /// Room for the most outputs that a genesis can have.
 const MAX_GENESIS_MIB: u64 = 256;
@@ -35,7 +35,7 @@ It is safe to interrupt, and to run while payments go on. It exits 0 only if the
 pub struct Args {
     /// The network file
     #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    pub(crate) network: PathBuf,
     /// The list of genesis outputs [default: genesis.bin beside the network file]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
@@ -55,42 +55,17 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", requires = "follow")]
     pub metrics: Option<SocketAddr>,
     #[command(flatten)]
-    format: Format,
+    pub(crate) format: Format,
 }
 
 impl Args {
-    fn cache(&self) -> PathBuf {
+    pub(crate) fn cache(&self) -> PathBuf {
         self.cache.clone().unwrap_or_else(|| self.network.with_file_name("audit-cache"))
     }
 
-    fn genesis(&self) -> PathBuf {
+    pub(crate) fn genesis(&self) -> PathBuf {
         self.genesis.clone().unwrap_or_else(|| self.network.with_file_name(GENESIS_FILE))
     }
-}
-
-/// Runs `thistle audit --follow`, and shows each round to `on_round` too. It ends only by failing.
-pub fn follow(args: &Args, mut on_round: impl FnMut(&Round)) -> anyhow::Result<()> {
-    let (mut driver, mut host) = Driver::host(&read_network(&args.network)?)?;
-    let client = host.client();
-    let (walker, line) = open(&client, &args.cache(), &args.genesis())?;
-    let (mut line, mut last) = (Some(line), Round::default());
-    let show = |round: &Round| {
-        drop(line.take());
-        on_round(round);
-        if round.members == 0 {
-            notice!("{}{}", nobody_answers(&args.network), client.gateway_failures());
-        }
-        let is_same = round.to_string() == last.to_string();
-        // Its metrics are worth serving even if nobody reads this.
-        if args.format.json || round.round == 1 || !is_same {
-            let is_new = |fault: &&Fault| !last.faults.contains(fault);
-            let faults = round.faults.iter().filter(is_new).copied().collect();
-            _ = args.format.print(round, Round { faults, ..round.clone() });
-        }
-        last = round.clone();
-    };
-    driver.block_on(&mut host, walker.follow(show, || false))??;
-    Ok(())
 }
 
 /// Runs `thistle audit`. It fails if the currency is not sound.
@@ -150,6 +125,17 @@ fn open(
     cache_dir: &Path,
     genesis_file: &Path,
 ) -> anyhow::Result<(Walker, Rc<ProgressLine>)> {
+    let (walker, line) = (walker(client, cache_dir, genesis_file)?, Rc::new(ProgressLine::new()));
+    let shown = Rc::downgrade(&line);
+    let show = move |progress| shown.upgrade().iter().for_each(|line| line.show(progress));
+    Ok((walker.with_progress(show), line))
+}
+
+pub(crate) fn walker(
+    client: &Client,
+    cache_dir: &Path,
+    genesis_file: &Path,
+) -> anyhow::Result<Walker> {
     let unusable = || {
         format!(
             "cannot use {}; name the network's {GENESIS_FILE} with --genesis",
@@ -161,22 +147,14 @@ fn open(
         client.network().genesis(),
     )
     .with_context(unusable)?;
-    let walker = DiskStore::open_large(cache_dir)
+    DiskStore::open_large(cache_dir)
         .map_err(Error::from)
         .and_then(|store| Walker::new(client.clone(), Box::new(store), genesis))
-        .with_context(|| format!("cannot open {}", cache_dir.display()))?;
-    let line = Rc::new(ProgressLine::new());
-    let shown = Rc::downgrade(&line);
-    Ok((
-        walker.with_progress(move |progress| {
-            shown.upgrade().iter().for_each(|line| line.show(progress))
-        }),
-        line,
-    ))
+        .with_context(|| format!("cannot open {}", cache_dir.display()))
 }
 
 /// Rewrites one line on a terminal, and wipes it when dropped. In a log it adds a line now and then.
-struct ProgressLine {
+pub(crate) struct ProgressLine {
     is_terminal: bool,
     shown_at: Cell<Instant>,
 }
@@ -184,14 +162,14 @@ struct ProgressLine {
 impl ProgressLine {
     const WIPE: &str = "\r\x1b[K";
 
-    fn new() -> Self {
+    pub fn new() -> Self {
         ProgressLine {
             is_terminal: io::stderr().is_terminal(),
             shown_at: Cell::new(Instant::now()),
         }
     }
 
-    fn show(&self, Progress { spends_read, transactions_checked, .. }: Progress) {
+    pub fn show(&self, Progress { spends_read, transactions_checked, .. }: Progress) {
         let (pause_ms, before, after) =
             if self.is_terminal { (100, Self::WIPE, "") } else { (5000, "", "\n") };
         if self.shown_at.get().elapsed() >= Duration::from_millis(pause_ms) {

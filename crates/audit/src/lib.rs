@@ -33,15 +33,17 @@ mod sightings;
 mod stranded;
 mod sweep;
 mod tally;
+mod unattended;
 mod unjudged;
 mod verify;
 mod walker;
 
 pub use audit::{Audit, AuditVerdict};
-pub use command::{Args, audit_network, follow, run, verify_to_genesis};
+pub use command::{Args, audit_network, run, verify_to_genesis};
 pub use error::Error;
 pub use fault::{Cause, Fault, MAX_FAULTS};
 pub use follow::Round;
 pub use health::{CrowdedMachine, Health, StalledCell};
+pub use unattended::follow;
 pub use verify::{CoinReport, Standing, Verification};
 pub use walker::{Progress, Walker};

@@ -15,7 +15,7 @@ use crate::many::{install, installed, supervise};
 use crate::operator::{NETWORK, found, http, start_all};
 use crate::support::{Folder, Process, free_address, wait_until};
 
-/// For what a known bug holds up for good, so that no load changes the answer.
+/// For what would otherwise wait for good, so that the test can tidy up before it fails.
 fn comes_soon(mut condition: impl FnMut() -> bool) -> bool {
     let end = Instant::now() + Duration::from_secs(15);
     while !condition() && Instant::now() < end {
@@ -76,7 +76,6 @@ fn health_and_metrics_answer_head_and_ignore_a_query() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for its reader")] // Known bug: stalled-log-stops-the-following-audit
 fn a_following_audit_goes_on_while_nobody_reads_its_output() {
     let ((_nodes, folder), address) = (network(), free_address().to_string());
     let (mut reader, mut log) = UnixStream::pair().unwrap();
@@ -95,15 +94,10 @@ fn a_following_audit_goes_on_while_nobody_reads_its_output() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps the old seeds")] // Known bug: follower-never-takes-a-new-network-file
 fn a_following_audit_takes_the_network_file_that_it_asks_for() {
     let (_nodes, folder) = network();
     let current = folder.read(NETWORK);
-    let moved = |word: &str| match word.parse::<std::net::SocketAddr>() {
-        Ok(_) => free_address().to_string(),
-        Err(_) => word.to_owned(),
-    };
-    folder.write("launch/own.toml", &Vec::from_iter(current.split('"').map(moved)).join("\""));
+    folder.write("launch/own.toml", &with_moved_seeds(&current, 7));
     let follow = || folder.start("audit --network launch/own.toml --follow", "audit.log");
     let mut audit = follow();
     audit.wait_for_line("put it at launch/own.toml");
@@ -112,6 +106,27 @@ fn a_following_audit_takes_the_network_file_that_it_asks_for() {
     audit.kill();
     follow().wait_for_line("Sound");
     assert!(has_taken, "it keeps the old seeds");
+}
+
+#[test]
+fn a_following_audit_that_restarts_has_kept_new_seeds() {
+    let (_nodes, folder) = network();
+    folder.write("launch/own.toml", &with_moved_seeds(&folder.read(NETWORK), 3));
+    let follow = || folder.start("audit --network launch/own.toml --follow", "audit.log");
+    let mut audit = follow();
+    wait_until("it has new seeds", || folder.path("launch/audit-cache/network.toml").exists());
+    audit.kill();
+    folder.write("launch/own.toml", &with_moved_seeds(&folder.read(NETWORK), 7));
+    follow().wait_for_line("Sound");
+}
+
+fn with_moved_seeds(file: &str, count: usize) -> String {
+    let mut moves = 0..count;
+    let moved = |word: &str| match word.parse::<std::net::SocketAddr>() {
+        Ok(_) if moves.next().is_some() => free_address().to_string(),
+        _ => word.to_owned(),
+    };
+    Vec::from_iter(file.split('"').map(moved)).join("\"")
 }
 
 fn link(folder: &Folder, names: &[&str]) {
@@ -123,7 +138,6 @@ fn link(folder: &Folder, names: &[&str]) {
 
 /// A read of a pipe that nobody writes waits as one of a hung mount does.
 #[test]
-#[should_panic(expected = "it waits for the other's disk")] // Known bug: hung-disk-stops-all-restarts
 fn a_supervisor_starts_a_node_while_the_disk_of_another_hangs() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -134,15 +148,16 @@ fn a_supervisor_starts_a_node_while_the_disk_of_another_hangs() {
     let pipe = fs::File::options().read(true).write(true).open(&key).unwrap();
     let _run = supervise(&folder, "--log info");
     let answers = || control::status(&folder.path("n1")).is_ok();
-    let has_started = comes_soon(answers);
+    wait_until("it starts beside the hung disk", answers);
+    let listed = folder.command("nodes list").output().unwrap();
+    let listed = String::from_utf8(listed.stdout).unwrap();
+    assert!(listed.contains("n0: ") && listed.contains("disk does not answer"), "{listed}");
     fs::rename(&aside, &key).unwrap();
     drop(pipe);
-    wait_until("it starts once the disk answers", answers);
-    assert!(has_started, "it waits for the other's disk");
+    wait_until("the other starts once it answers", || control::status(&folder.path("n0")).is_ok());
 }
 
 #[test]
-#[should_panic(expected = "the old program runs on")] // Known bug: machine-health-is-404-after-nodes-upgrade
 fn an_upgrade_replaces_the_supervisor_or_says_that_it_needs_a_restart() {
     let (mut nodes, folder) = network();
     nodes.remove(0);

@@ -40,6 +40,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let (mut ports, mut taken, mut held) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let names = folder.names()?;
     let copies = folder.copies(&names);
+    folder.ensure_none_hangs(&names)?;
     for name in names {
         match NodeDirectory::open(folder.node(&name)) {
             _ if copies.contains_key(&name) => {}

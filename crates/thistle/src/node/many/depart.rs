@@ -35,8 +35,10 @@ impl<Way: clap::Args> Args<Way> {
             let shown = folder.0.display();
             ensure!(names.contains(name), "nothing was changed: {shown} has no node {name:?}");
         }
+        names.retain(|name| self.all || self.names.contains(name));
+        folder.ensure_none_hangs(&names)?;
         let is_out = |name: &str| NodeDirectory::open(folder.node(name)).is_err_and(the_other_way);
-        names.retain(|name| self.names.contains(name) || self.all && !is_out(name));
+        names.retain(|name| self.names.contains(name) || !is_out(name));
         // One that stands aside would otherwise come in for a leaver, only to go again.
         names.sort_by_cached_key(|name| {
             !control::status(&folder.node(name)).is_ok_and(|it| it.node.phase == Phase::Aside)

@@ -9,21 +9,23 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirEntry, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
 use thistle_daemon::{DaemonError, Lease, NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
 
+use super::lookouts::{DISK_PATIENCE, HANGS, hangs, look_into};
+
 /// Each is a process with a port, and takes `run` a thread and two open files.
 pub const MOST_NODES: u16 = 1000;
-/// How many nodes are asked at once. One that hangs takes 5 s.
-const ASKED_AT_ONCE: usize = 128;
+/// For a few questions to a node. One that hangs takes 5 s for each.
+const NODE_PATIENCE: Duration = Duration::from_secs(20);
 const RUN_FILE: &str = "run.json";
 
 #[derive(Clone)]
@@ -34,6 +36,9 @@ pub struct Folder(pub PathBuf);
 pub struct Run {
     /// What it starts nodes with.
     pub program: PathBuf,
+    /// What it is itself. Releases up to 0.7.0 do not say.
+    #[serde(default)]
+    pub build: Option<Build>,
     pub nodes: BTreeMap<String, Launch>,
     /// The nodes that it last found. This stays when it ends, so that an empty mount point is missed.
     #[serde(default)]
@@ -41,6 +46,17 @@ pub struct Run {
     /// What each of those was when it was last started. That counts while its disk is missing.
     #[serde(default)]
     pub tenants: BTreeMap<String, Tenant>,
+}
+
+impl Run {
+    /// What to tell the operator, if `run` itself is no longer the installed program.
+    pub fn outdated_service(&self) -> Option<&'static str> {
+        let is_current = self.nodes.is_empty() || self.build == Build::of(&self.program).ok();
+        (!is_current).then_some(
+            "The service itself still runs the earlier program, which serves the metrics and \
+             `/health`. Restart it to finish the upgrade. That stops all its nodes for a moment.",
+        )
+    }
 }
 
 /// A node's seat, and its number among the nodes that have had that.
@@ -105,9 +121,36 @@ impl Claim {
     }
 }
 
+/// What an entry of the folder is.
+enum Sight {
+    /// Or what should lead to one, and cannot be followed.
+    Node,
+    /// Empty, and no mount.
+    BareFolder,
+    Other,
+}
+
+impl Sight {
+    fn of(path: &Path) -> Self {
+        if !path.exists() {
+            if path.is_symlink() { Self::Node } else { Self::Other }
+        } else if path.is_dir() && NodeDirectory::is_at(path).unwrap_or(true) {
+            Self::Node
+        } else if is_empty(path) && !is_mounted(path) {
+            Self::BareFolder
+        } else {
+            Self::Other
+        }
+    }
+}
+
 impl Folder {
     pub fn node(&self, name: &str) -> PathBuf {
         self.0.join(name)
+    }
+
+    pub fn nodes(&self, names: &[String]) -> Vec<PathBuf> {
+        names.iter().map(|name| self.node(name)).collect()
     }
 
     /// Its nodes, with numbers in their order. One that cannot be looked into counts, so that it is missed.
@@ -120,17 +163,17 @@ impl Folder {
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let entries = entries.with_context(|| format!("cannot list the nodes in {shown}"))?;
         let (mut names, found) = (Vec::new(), self.read_run().unwrap_or_default().found);
-        for entry in entries {
-            let path = entry.path();
-            let was_found = entry.file_name().to_str().is_some_and(|name| found.contains(name));
-            let is_unmounted = if path.exists() {
-                was_found && is_empty(&path) && !is_mounted(&path)
-            } else {
-                path.is_symlink()
+        let paths = Vec::from_iter(entries.iter().map(DirEntry::path));
+        for (entry, sight) in entries.iter().zip(look_into(&paths, DISK_PATIENCE, Sight::of)) {
+            let name = entry.file_name().into_string();
+            let is_node = match sight {
+                None | Some(Sight::Node) => true,
+                Some(Sight::BareFolder) => name.as_ref().is_ok_and(|name| found.contains(name)),
+                Some(Sight::Other) => false,
             };
-            if is_unmounted || path.is_dir() && NodeDirectory::is_at(&path).unwrap_or(true) {
-                let name = entry.file_name().into_string().ok();
-                names.push(name.with_context(|| format!("rename {path:?}, which is not text"))?);
+            if is_node {
+                let advice = || format!("rename {:?}, which is not text", entry.path());
+                names.push(name.ok().with_context(advice)?);
             }
         }
         names.retain(|name| name != "lost+found");
@@ -139,16 +182,36 @@ impl Folder {
         Ok(names)
     }
 
+    /// For a command that needs each of these, once it has listed them.
+    pub fn ensure_none_hangs(&self, names: &[String]) -> Result<()> {
+        match names.iter().find(|name| hangs(&self.node(name))) {
+            Some(name) => bail!("mend node {name} first: {HANGS}"),
+            None => Ok(()),
+        }
+    }
+
+    /// What `look` finds in the directory of each. `None` where that hangs.
+    pub fn look<T: Send + 'static>(
+        &self,
+        names: &[String],
+        look: fn(&Path) -> T,
+    ) -> Vec<Option<T>> {
+        look_into(&self.nodes(names), DISK_PATIENCE, look)
+    }
+
+    /// The same for a question to each node.
+    pub fn ask<T: Send + 'static>(&self, names: &[String], ask: fn(&Path) -> T) -> Vec<Option<T>> {
+        look_into(&self.nodes(names), NODE_PATIENCE, ask)
+    }
+
     /// Those of `names` that are copies of another, each with the one that holds their key. A node that has
     /// gone holds it against its backups.
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
         let last = self.read_run().unwrap_or_default().tenants;
+        let claims = self.look(names, |node| Some((Tenant::of(node)?, Claim::of(node))));
         let rank = |(index, name): (usize, &String)| {
-            let node = self.node(name);
-            let (Tenant { key, tenancy }, claim) = match Tenant::of(&node) {
-                Some(tenant) => (tenant, Claim::of(&node)),
-                None => (*last.get(name)?, Claim::Gone),
-            };
+            let missing = || Some((*last.get(name)?, Claim::Gone));
+            let (Tenant { key, tenancy }, claim) = claims[index].flatten().or_else(missing)?;
             // A node that has gone or is missing is nothing to a later tenant of its seat.
             let later = Reverse(tenancy.filter(|_| claim >= Claim::Gone));
             Some(((claim.min(Claim::Gone), later, claim), index, key))
@@ -161,22 +224,6 @@ impl Folder {
             is_copy.then(|| (names[index].clone(), names[holder].clone()))
         };
         nodes.into_iter().filter_map(with_holder).collect()
-    }
-
-    /// Asks each of `names` something, many at once.
-    pub fn ask<T: Send>(&self, names: &[String], ask: impl Fn(&Path) -> T + Sync) -> Vec<T> {
-        let ask = &|name: &String| ask(&self.node(name));
-        let ask_all = |names: &[String]| {
-            thread::scope(|scope| {
-                let start = |name| thread::Builder::new().spawn_scoped(scope, move || ask(name));
-                let threads = Vec::from_iter(names.iter().map(start));
-                Vec::from_iter(threads.into_iter().zip(names).map(|(thread, name)| match thread {
-                    Ok(thread) => thread.join().expect("asking does not panic"),
-                    Err(_) => ask(name),
-                }))
-            })
-        };
-        names.chunks(ASKED_AT_ONCE).flat_map(ask_all).collect()
     }
 
     /// Keeps a second `command` out for as long as the file is open.

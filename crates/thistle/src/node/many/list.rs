@@ -43,7 +43,11 @@ pub struct Args {
 pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let names = folder.names()?;
     let earnings = args.wallet.as_deref().map(earnings).transpose()?;
-    let (mut rows, mut run) = (folder.ask(&names, look), folder.read_run().unwrap_or_default());
+    let hung = || Row { advice: vec!["Its disk does not answer.".into()], ..Row::default() };
+    let mut rows =
+        Vec::from_iter(folder.ask(&names, look).into_iter().map(|it| it.unwrap_or_else(hung)));
+    let mut run = folder.read_run().unwrap_or_default();
+    let service = run.outdated_service();
     let copies = folder.copies(&names);
     for (row, name) in rows.iter_mut().zip(names) {
         let failure = run.nodes.remove(&name).and_then(|launch| launch.failure);
@@ -63,7 +67,8 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     }
     let all = rows.iter().flat_map(|row| row.earned);
     let earned = earnings.map(|_| Amount(all.fold(0, |sum, it| it.0.saturating_add(sum))));
-    format.print(&json!({"nodes": rows, "earned": earned}), render(&rows, earned))?;
+    let report = json!({"nodes": rows, "earned": earned, "service_is_old": service.is_some()});
+    format.print(&report, render(&rows, earned, service))?;
     ensure!(!rows.is_empty(), "{} has no node; is its volume mounted?", folder.0.display());
     let silent = rows.iter().filter(|row| row.phase.is_none()).count();
     ensure!(silent == 0, "{silent} of the {} nodes do not answer", rows.len());
@@ -116,7 +121,7 @@ fn earnings(wallet: &Path) -> Result<BTreeMap<String, Amount>> {
     Ok(sums)
 }
 
-fn render(rows: &[Row], earned: Option<Amount>) -> String {
+fn render(rows: &[Row], earned: Option<Amount>, service: Option<&str>) -> String {
     let width = rows.iter().map(|row| row.name.chars().count()).fold(4, usize::max);
     let line = |[name, phase, release, cells, disk, earned]: [&str; 6]| {
         let line =
@@ -140,6 +145,7 @@ fn render(rows: &[Row], earned: Option<Amount>) -> String {
     }
     lines.extend(earned.map(|earned| format!("Together they have earned {earned} tokens.")));
     lines.extend(advised.iter().map(|(advice, names)| format!("{}: {advice}", names.join(", "))));
-    lines.extend((advised.is_empty() && !rows.is_empty()).then(|| "Nothing to do.".into()));
+    let calm = (advised.is_empty() && !rows.is_empty()).then_some("Nothing to do.");
+    lines.extend(service.or(calm).map(str::to_owned));
     lines.join("\n")
 }

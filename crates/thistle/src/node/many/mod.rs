@@ -5,6 +5,7 @@ mod depart;
 mod folder;
 mod list;
 mod log;
+mod lookouts;
 mod scraper;
 mod supervisor;
 mod upgrade;
@@ -68,8 +69,9 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Leave(args) => depart::leave(&folder, &args, format),
         Command::Retire(args) => depart::retire(&folder, &args, format),
         Command::Service(args) => {
-            let nodes = Vec::from_iter(folder.names()?.iter().map(|name| folder.node(name)));
-            super::service::for_many(&folder.0, &nodes, args.metrics, format)
+            let names = folder.names()?;
+            folder.ensure_none_hangs(&names)?;
+            super::service::for_many(&folder.0, &folder.nodes(&names), args.metrics, format)
         }
     }
 }

@@ -10,6 +10,7 @@ use thistle_daemon::control;
 use thistle_daemon::metrics::{Sample, of_many};
 
 use super::folder::{Folder, should_run};
+use super::lookouts::hangs;
 
 /// A node that takes longer counts as down.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -30,7 +31,7 @@ impl Scraper {
         self.askers.retain(|_, asker| !asker.is_finished());
         let mut nodes = Vec::from_iter(names.iter().map(|name| Some((name.clone(), None))));
         for (index, name) in names.iter().enumerate() {
-            if !self.askers.contains_key(name) {
+            if !self.askers.contains_key(name) && !hangs(&self.folder.node(name)) {
                 let (node, sender) = (self.folder.node(name), sender.clone());
                 let work = move || _ = sender.send((index, should_run(&node).then(|| ask(&node))));
                 self.askers.insert(name.clone(), thread::Builder::new().spawn(work).ok()?);

@@ -17,6 +17,7 @@ use thistle_program::output::Format;
 
 use super::folder::{Build, Folder, Launch, MOST_NODES, Run, Tenant, should_run};
 use super::log::Log;
+use super::lookouts::{HANGS, hangs};
 use super::scraper::Scraper;
 use crate::node::serve;
 use crate::node::service::own_path;
@@ -142,6 +143,29 @@ impl Slot {
     }
 }
 
+fn names_of(slots: &BTreeMap<String, Slot>, test: fn(&Slot) -> bool) -> Vec<String> {
+    slots.iter().filter(|(_, slot)| test(slot)).map(|(name, _)| name.clone()).collect()
+}
+
+/// The nodes to start now. Of the others that are due, one whose disk hangs has failed, and the rest are dropped.
+fn choose_starters(folder: &Folder, slots: &mut BTreeMap<String, Slot>) -> Vec<String> {
+    let due = names_of(slots, Slot::is_due);
+    let wishes = folder.look(&due, should_run);
+    let copies = match wishes.contains(&Some(true)) {
+        true => folder.copies(&folder.names().unwrap_or_default()),
+        false => BTreeMap::new(),
+    };
+    let mut starters = Vec::new();
+    for (name, wish) in due.into_iter().zip(wishes) {
+        match wish.filter(|_| !hangs(&folder.node(&name))) {
+            Some(true) if !copies.contains_key(&name) => starters.push(name),
+            Some(_) => drop(slots.remove(&name)),
+            None => slots.entry(name.clone()).or_default().fail(&name, HANGS.into()),
+        }
+    }
+    starters
+}
+
 pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let _lock = folder.lock("run")?;
     let log = Log::start()?;
@@ -162,14 +186,17 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
     let (mut next_scan, mut found) = (Instant::now(), BTreeSet::from_iter(folder.names()?));
     let mut tenants = folder.read_run().unwrap_or_default().tenants;
-    let tenant = |name: &str| Some((name.to_owned(), Tenant::of(&folder.node(name))?));
+    let build = Build::of(&program).ok();
+    let tenants_of = |names: Vec<String>| {
+        let found = folder.look(&names, Tenant::of);
+        names.into_iter().zip(found).filter_map(|(name, tenant)| Some((name, tenant??)))
+    };
     loop {
         let (is_stopping, is_scan_due) =
             (stop.load(Ordering::Relaxed), Instant::now() >= next_scan);
         if is_stopping || is_scan_due {
             // `node keep` gives a running node a tenancy.
-            let running = slots.iter().filter(|(_, slot)| slot.process.is_some());
-            tenants.extend(running.filter_map(|(name, _)| tenant(name)));
+            tenants.extend(tenants_of(names_of(&slots, |slot| slot.process.is_some())));
         }
         slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
         if is_stopping {
@@ -187,13 +214,9 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 tenants.retain(|name, _| found.contains(name));
                 found.iter().for_each(|name| _ = slots.entry(name.clone()).or_default());
             }
-            slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
-            if slots.values().any(Slot::is_due) {
-                let copies = folder.copies(&folder.names().unwrap_or_default());
-                slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
-            }
-            for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
-                tenants.extend(tenant(name));
+            let starters = choose_starters(folder, &mut slots);
+            tenants.extend(tenants_of(starters.clone()));
+            for (name, slot) in slots.iter_mut().filter(|(name, _)| starters.contains(name)) {
                 slot.start(command(name), name, log.clone());
             }
             if let Ok(name) = fs::read_to_string(folder.restart_file())
@@ -206,6 +229,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             let nodes = slots.iter().map(|(name, slot)| (name.clone(), slot.launch.clone()));
             let run = Run {
                 program: program.clone(),
+                build,
                 nodes: nodes.collect(),
                 found: found.clone(),
                 tenants: tenants.clone(),

@@ -11,6 +11,7 @@ use thistle_program::files::{Readers, replace};
 use thistle_program::output::{Format, notice};
 
 use super::folder::{Build, Folder, Launch, Run};
+use super::lookouts::{HANGS, hangs};
 
 const POLL: Duration = Duration::from_millis(100);
 /// The most that it waits for a node that was out of work before.
@@ -48,8 +49,9 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         "the nodes are started with {}; install this program there, and run that one",
         run.program.display()
     );
-    let is_old = |name: &&str| NodeDirectory::was_run_by_0_5_0(&folder.node(name));
-    let old = Vec::from_iter(run.nodes.keys().map(String::as_str).filter(is_old));
+    let names = Vec::from_iter(run.nodes.keys().cloned());
+    let ages = names.iter().zip(folder.look(&names, NodeDirectory::was_run_by_0_5_0));
+    let old = Vec::from_iter(ages.filter(|it| it.1 == Some(true)).map(|it| it.0.as_str()));
     ensure!(
         old.is_empty() || args.as_copies,
         "release 0.5.0 last ran these nodes, and this one cannot tell their stores from backups: \
@@ -87,6 +89,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     }
     broken.sort_unstable();
     let passed = [&needed[..], &broken].concat();
+    run.outdated_service().inspect(|advice| notice!("{advice}"));
     format.print(
         &json!({"restarted": restarted, "passed_over": passed}),
         format_args!("Restarted {} of {} nodes.", restarted.len(), run.nodes.len()),
@@ -108,6 +111,8 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
 /// The nodes that run but are no members or hear nobody, where this program is not to blame.
 fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
     let names = Vec::from_iter(run.nodes.keys().cloned());
+    let look =
+        |path: &Path| Some(control::probe(path).and_then(|()| control::status(path)).ok()?.node);
     let is_idle = |it: Status| {
         let mut others_heard = it.cells.iter().map(|cell| {
             cell.members.iter().filter(|peer| !cell.unheard.contains(peer)).count() > 1
@@ -115,8 +120,7 @@ fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
         matches!(it.phase, Phase::Starting | Phase::Joining)
             || !it.cells.is_empty() && !others_heard.any(|heard| heard)
     };
-    let look = |path: &Path| control::probe(path).and_then(|()| control::status(path)).ok();
-    let states = folder.ask(&names, |path| look(path).map(|it| is_idle(it.node)));
+    let states = Vec::from_iter(folder.ask(&names, look).into_iter().map(|it| it?.map(is_idle)));
     let that_are =
         |idle| names.iter().zip(&states).filter(move |it| *it.1 == Some(idle)).map(|it| it.0);
     let has_program = |name: &String| run.nodes[name].program == Some(build);
@@ -142,6 +146,7 @@ fn restart(
     restarts_all: bool,
 ) -> Result<Outcome> {
     let path = folder.node(name);
+    ensure!(!hangs(&path), HANGS);
     ensure!(!is_missing(&path), "{} leads to no node or no store; mount its disk", path.display());
     if launch.program == Some(build) && launch.failure.is_none() {
         let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
@@ -188,7 +193,8 @@ fn is_missing(node: &Path) -> bool {
 
 /// Whether the node has lost its disk, or began to fail by itself.
 fn was_broken(folder: &Folder, name: &str) -> Result<bool> {
-    Ok(is_missing(&folder.node(name))
+    Ok(hangs(&folder.node(name))
+        || is_missing(&folder.node(name))
         || folder.read_run()?.nodes.get(name).is_some_and(|launch| launch.was_failing))
 }
 
