@@ -204,19 +204,21 @@ impl Client {
         }
     }
 
-    /// Whether `f+1` nodes have lately refused this host as busy, or the links are full. Work that
-    /// is done only to save time then costs more than it saves.
+    /// Whether `f+1` nodes have lately refused this host as busy, the links are full, or a line of payments
+    /// has stood for a while. Work that is done only to save time then costs more than it saves.
     pub fn is_network_busy(&self) -> bool {
         let busy_at = self.links().busy.of_as_many_as(self.quorum().witnesses());
-        busy_at.is_some_and(|time| self.now() - time < BUSY_MEMORY) || self.is_strained()
+        busy_at.is_some_and(|time| self.now() - time < BUSY_MEMORY)
+            || self.is_strained()
+            || self.has_line() && self.is_behind()
     }
 
     pub(crate) fn is_strained(&self) -> bool {
         let links = self.links();
         links.window.is_congested(self.now())
             || links.window.are_nodes_overloaded(self.now())
-            || links.is_backed_up(self.now())
             || links.is_gateway_full(self.now(), Rank::Awaited)
+            || links.is_backed_up(self.now()) && !links.window.pauses.has_just_ended(self.now())
     }
 
     pub(crate) fn quorum(&self) -> Quorum {

@@ -434,7 +434,7 @@ impl Exchange {
         if count(true) >= quorum.witnesses() {
             self.queue.halve(now);
         } else if count(false) >= quorum.majority() && self.place.take().is_some() {
-            self.queue.served(now, self.started);
+            self.queue.served(&self.client, self.started);
             self.comeback = None;
         }
         if count(true) > 0 && self.comeback.is_none() {

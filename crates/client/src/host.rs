@@ -140,11 +140,16 @@ impl Host {
     pub fn stats(&self) -> Stats {
         self.client.links().stats
     }
+
+    fn set_now(&self, now: Time) {
+        self.client.shared.executor.set_now(now);
+        self.client.links().window.pauses.wake(now);
+    }
 }
 
 impl Machine for Host {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
-        self.client.shared.executor.set_now(now);
+        self.set_now(now);
         if let Message::Reply { id, group, body } = message {
             if let Reply::Acknowledged(acknowledgement) = &body
                 && acknowledgement.signer == from.key
@@ -168,10 +173,14 @@ impl Machine for Host {
     }
 
     fn advance(&mut self, now: Time) {
-        self.client.shared.executor.set_now(now);
+        self.set_now(now);
         // Tasks first: an operation that has its quorum needs nothing resent.
         self.client.shared.executor.run();
-        self.client.links().advance(self.client.now());
+        let mut links = self.client.links();
+        links.advance(self.client.now());
+        let due =
+            links.next_deadline().into_iter().chain(self.client.shared.executor.next_deadline());
+        links.window.pauses.expect(due.min());
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

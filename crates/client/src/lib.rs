@@ -35,6 +35,7 @@ mod mailbox;
 mod marks;
 pub mod names;
 mod path;
+mod pauses;
 mod queues;
 mod rank;
 mod read;

@@ -3,8 +3,7 @@
 //! What somebody waits for stands in the *line*, oldest first. Upkeep waits for *leisure*: a time when nothing
 //! of that kind is queued anywhere in the host.
 //!
-//! Only a few begin in each turn of the host. A slow thread has long turns, so it begins no more than it finishes,
-//! and its turns stay short enough for the timers of those under way.
+//! Only a few begin in each turn of the host, so a slow thread, whose turns are long, begins fewer.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -134,7 +133,9 @@ impl Client {
     pub fn is_behind(&self) -> bool {
         let backlog = self.shared.line.backlogs.borrow().first().map(|(since, _)| *since);
         let mut queued = backlog.into_iter().chain(self.shared.executor.behind_since());
-        queued.any(|since| self.now() - since >= BEHIND_AFTER) || self.is_strained()
+        queued.any(|since| self.now() - since >= BEHIND_AFTER)
+            || self.is_strained()
+            || self.is_thread_crowded()
     }
 
     /// For a queue that the host cannot see. Keep it while awaited work waits for room there, and not for an answer.
@@ -143,6 +144,10 @@ impl Client {
         let key = line.key(self.now());
         line.backlogs.borrow_mut().insert(key);
         Backlog(Rc::clone(&line.backlogs), key)
+    }
+
+    pub(crate) fn is_thread_crowded(&self) -> bool {
+        self.links().window.pauses.is_crowded(self.now())
     }
 
     fn start_transaction(&self) -> Option<Place> {

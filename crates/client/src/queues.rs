@@ -24,6 +24,10 @@ use crate::{Client, Error, Rank};
 /// One core finishes this many transactions in about a third of a second. It halves on full links,
 /// whose queues take seconds to drain.
 const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
+/// The same for the host's own thread. It halves while the turns are long, so that no step's timer runs out.
+const ON_THREAD: Window = Window::new(128, Duration::from_millis(500));
+/// So many always fit, since other work may be what fills the thread.
+const FEW_TRANSACTIONS: usize = 8;
 /// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
 const REQUESTS: Window = Window::new(128, Duration::from_millis(1250));
 /// A payer's notes to one shop all go to one group, and 3,000 a second fill this in 170 ms.
@@ -85,15 +89,19 @@ impl Queue {
     }
 
     /// Takes a request that a majority has served.
-    pub fn served(&self, now: Time, sent_at: Time) {
+    pub fn served(&self, client: &Client, sent_at: Time) {
+        let now = client.now();
         if now - self.worked_at.replace(now) > LATE {
             self.works_since.set(now);
         }
         self.quickest.update(|quickest| quickest.min(now - sent_at));
         // One that has sat out an outage says nothing of the load.
-        let is_slow =
-            sent_at >= self.works_since.get() && now - sent_at > self.quickest.get() + SLOW;
-        if is_slow && self.is_crowded() {
+        let (took, limit) = (now - sent_at, self.quickest.get() + SLOW);
+        let is_slow = sent_at >= self.works_since.get() && took > limit;
+        if is_slow
+            && self.is_crowded()
+            && took > limit + client.links().window.pauses.excuse(sent_at)
+        {
             self.halve(now);
         }
     }
@@ -187,6 +195,7 @@ impl Drop for Place {
 
 pub(crate) struct Queues {
     transactions: Rc<Queue>,
+    on_thread: Cell<Window>,
     requests: HashMap<(GroupId, Lane), Rc<Queue>>,
     sweep_at: usize,
     /// Cloned by each step of a payment that has lately begun to wait for a group that works.
@@ -198,6 +207,7 @@ impl Default for Queues {
         let (requests, held_up) = Default::default();
         Self {
             transactions: Queue::new(TRANSACTIONS),
+            on_thread: Cell::new(ON_THREAD),
             requests,
             sweep_at: SWEEP_AT_QUEUES,
             held_up,
@@ -208,9 +218,18 @@ impl Default for Queues {
 impl Client {
     /// A place for one more transaction, if the host and the network have room.
     pub(crate) fn take_transaction_place(&self) -> Option<Place> {
-        let (now, Queues { transactions: queue, held_up, .. }) =
+        let (now, Queues { transactions: queue, on_thread, held_up, .. }) =
             (self.now(), &*self.shared.queues.borrow());
         if Rc::strong_count(held_up) > MAX_STEPS_HELD_UP || self.links().is_backed_up(now) {
+            return None;
+        }
+        let under_way = queue.places.borrow().values().filter(|lapse| **lapse > now).count();
+        let mut window = on_thread.get();
+        if self.is_thread_crowded() {
+            window.halve(now, under_way);
+            on_thread.set(window);
+        }
+        if under_way >= window.size(now).max(FEW_TRANSACTIONS) {
             return None;
         }
         let number = queue.entered.replace(queue.entered.get() + 1);

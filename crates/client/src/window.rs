@@ -3,7 +3,7 @@
 //! There is one signal: the time from a call's first send to its answer, which a deep queue lengthens
 //! by delay and a short one by loss. It is compared with the same time under a light load. Distance,
 //! jitter and loss at random are the same under any load, so they do not pass for congestion. Only
-//! answers are timed, so neither do dead nodes and partitions.
+//! answers are timed, so neither do dead nodes and partitions. Nor do the host's own pauses.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use thistle_protocol::Time;
 use thistle_protocol::pace::{LARGE_BYTES, LONGEST_TIMEOUT, SLOW};
 
 use crate::lane::Lane;
+use crate::pauses::Pauses;
 
 /// What a request and its reply each add to their bodies on the wire.
 const HEADER_BYTES: usize = 150;
@@ -122,6 +123,7 @@ pub(crate) struct Window {
     last_tally: Tally,
     late_periods: u32,
     busy_periods: u32,
+    pub pauses: Pauses,
 }
 
 impl Window {
@@ -211,6 +213,15 @@ impl Window {
         if bytes >= flight.bytes + LARGE_BYTES {
             self.surprised_at = Some(now);
         }
+        let limit = allowed(self.usual[lane][class].unwrap_or_default());
+        if took > limit && took.saturating_sub(self.pauses.excuse(flight.since)) <= limit {
+            // It shows no full link. Nor does it show room on one that has been full.
+            if self.sizes[class] >= FIRST_BYTES {
+                self.count(now, flight, bytes, limit, false);
+                self.widen(load.class(), bytes, self.room_shown());
+            }
+            return;
+        }
         if is_telling {
             let was_light = flight.was_light && self.surprised_at <= Some(flight.since);
             // A kind that is first met under load starts from the quickest of the others.
@@ -230,8 +241,12 @@ impl Window {
         }
         if took <= allowed {
             // A short queue drops the excess, and leaves the rest prompt. So only what arrives shows room.
-            self.widen(load.class(), bytes, FIRST_BYTES + self.tally.all.max(self.last_tally.all));
+            self.widen(load.class(), bytes, self.room_shown());
         }
+    }
+
+    fn room_shown(&self) -> usize {
+        FIRST_BYTES + self.tally.all.max(self.last_tally.all)
     }
 
     /// Takes a `Busy`. That narrows nothing, since a refused request must return to all members together.

@@ -60,6 +60,7 @@ impl Watching {
         self.transfers.wake();
         self.set_online(true);
         self.online.rounds.set(Some(self.spawn(async |this| {
+            this.client().await_line().await;
             let (stalls, notes) = (this.follow_stalls(), this.receiving.keep_notes_posted());
             let zones = this.learn_zones();
             let staying = try_join(this.await_staying(), this.keep_passing());
@@ -78,6 +79,7 @@ impl Watching {
 
     async fn await_staying(&self) -> Result<()> {
         self.client().sleep(STAYS_AFTER).await;
+        self.client().await_leisure().await;
         self.set_stayed();
         self.signal.notify_all();
         self.coins_changed();
@@ -175,6 +177,7 @@ impl Watching {
     }
 
     async fn watch_inbox(&self, number: u32) -> Result<()> {
+        self.client().await_line().await;
         let inboxes = self.inboxes(number);
         let (watch, address) = (self.client().watch(inboxes.first()), inboxes.places[0]);
         // A payer may take the first for stalled while this wallet does not.
@@ -233,9 +236,10 @@ impl Watching {
         select(pin!(heed), pin!(self.dispatcher.keep_thawing())).await.factor_first().0
     }
 
-    /// A wallet that is opened with money may be about to pay.
+    /// A wallet that is opened with money may be about to pay. Behind others' payments, its bid can wait until it does.
     fn expect_to_pay(&self) -> Result<()> {
-        if self.is_watch_only() || self.read(|books| Ok(books.usable_coins()))? == 0 {
+        let is_crowded = self.client().has_line() || self.client().is_behind();
+        if is_crowded || self.is_watch_only() || self.read(|books| Ok(books.usable_coins()))? == 0 {
             return Ok(());
         }
         if self.freshness.knows_the_past() {

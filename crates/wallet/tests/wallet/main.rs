@@ -58,6 +58,7 @@ mod restoring;
 mod round_trips;
 mod rushes;
 mod settling;
+mod shared_hosts;
 mod slow_disks;
 mod soaking;
 mod stale_payers;
