@@ -17,6 +17,7 @@ use thistle_overlay::GroupId;
 use thistle_protocol::Time;
 use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, SLOW, Window};
 
+use crate::executor::Executor;
 use crate::lane::Lane;
 use crate::sync::{Notify, Semaphore};
 use crate::{Client, Error, Rank};
@@ -24,8 +25,12 @@ use crate::{Client, Error, Rank};
 /// One core finishes this many transactions in about a third of a second. It halves on full links,
 /// whose queues take seconds to drain.
 const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
+/// While it is full and nothing is strained, each two transactions that end within [`BRISK`] earn it a place, up to
+/// so many in all. So it is soon wide again where the nodes were slow for a moment, and not on a narrow link.
+const MOST_TRANSACTIONS: usize = 512;
+const BRISK: Duration = Duration::from_millis(1500);
 /// The same for the host's own thread. It halves while the turns are long, so that no step's timer runs out.
-const ON_THREAD: Window = Window::new(128, Duration::from_millis(500));
+const ON_THREAD: Window = Window::new(MOST_TRANSACTIONS, Duration::from_millis(500));
 /// So many always fit, since other work may be what fills the thread.
 const FEW_TRANSACTIONS: usize = 8;
 /// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
@@ -46,6 +51,8 @@ pub(crate) struct Queue {
     /// Upkeep joins the others one by one.
     upkeep_head: Semaphore,
     window: Cell<Window>,
+    /// Halves of places beyond that, which transactions have earned.
+    earned: Cell<usize>,
     /// The places that are taken, by number, and when each lapses.
     places: RefCell<BTreeMap<u64, Time>>,
     entered: Cell<u64>,
@@ -61,6 +68,8 @@ pub(crate) struct Queue {
 pub struct Place {
     queue: Rc<Queue>,
     number: u64,
+    /// A transaction's has its host's clock, and the time when it was taken.
+    began: Option<(Rc<Executor>, Time)>,
 }
 
 impl Queue {
@@ -72,6 +81,7 @@ impl Queue {
             head,
             upkeep_head,
             window,
+            earned: Cell::new(0),
             places,
             entered,
             freed,
@@ -86,6 +96,18 @@ impl Queue {
         let mut window = self.window.get();
         window.halve(now, self.places.borrow().len());
         self.window.set(window);
+        self.earned.set(0);
+    }
+
+    fn size(&self, now: Time) -> usize {
+        self.window.get().size(now) + self.earned.get() / 2
+    }
+
+    /// Takes a transaction that has ended briskly. What is not in use is not kept.
+    fn earn(&self, now: Time) {
+        let wanted = (2 * self.places.borrow().len()).min(MOST_TRANSACTIONS);
+        let most = 2 * wanted.saturating_sub(self.window.get().size(now));
+        self.earned.update(|earned| most.min(earned + 1));
     }
 
     /// Takes a request that a majority has served.
@@ -128,12 +150,12 @@ impl Queue {
         let _head = self.head.acquire().await;
         let number = self.entered.replace(self.entered.get() + 1);
         self.await_room(client, number).await;
-        Place { queue: Rc::clone(self), number }
+        Place { queue: Rc::clone(self), number, began: None }
     }
 
     /// Starts the time of a place, if the older ones leave room in the window.
     fn find_room(&self, now: Time, number: u64) -> bool {
-        let (size, mut places) = (self.window.get().size(now), self.places.borrow_mut());
+        let (size, mut places) = (self.size(now), self.places.borrow_mut());
         if places.len() >= size {
             places.retain(|_, lapse| *lapse > now);
         }
@@ -188,6 +210,11 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
+        if let Some((clock, began)) = &self.began
+            && clock.now() - *began < BRISK
+        {
+            self.queue.earn(clock.now());
+        }
         self.queue.places.borrow_mut().remove(&self.number);
         self.queue.freed.notify_all();
     }
@@ -233,7 +260,8 @@ impl Client {
             return None;
         }
         let number = queue.entered.replace(queue.entered.get() + 1);
-        queue.find_room(now, number).then(|| Place { queue: Rc::clone(queue), number })
+        let began = Some((Rc::clone(&self.shared.executor), now));
+        queue.find_room(now, number).then(|| Place { queue: Rc::clone(queue), number, began })
     }
 
     /// Narrows the window of transactions if the network is strained. It is called once for each.

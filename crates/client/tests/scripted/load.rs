@@ -1,5 +1,6 @@
 //! Far more operations than the members can take at once.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use thistle_money::OneTimeKey;
 use thistle_protocol::{Refusal, Reply, Request};
 
 use crate::member::Member;
-use crate::stage::{ROUND_TRIP, Stage, warm};
+use crate::stage::{Narrow, ROUND_TRIP, Stage, warm};
 
 pub fn key(number: u32) -> OneTimeKey {
     OneTimeKey(PublicKey(hash("key", &number).0))
@@ -211,4 +212,68 @@ fn a_window_that_busy_members_shrank_is_whole_again_once_they_are_calm() {
     assert!(stage.timed(async |client| read_all(client, 20).await).1 > 4 * ROUND_TRIP);
     stage.pass(Duration::from_secs(10));
     assert_eq!(stage.timed(async |client| read_all(client, 100).await).1, ROUND_TRIP);
+}
+
+/// Runs transactions of one read, for ever.
+fn keep_paying(stage: &Stage, payers: u32) -> Rc<Cell<u32>> {
+    let ended = Rc::new(Cell::new(0));
+    for number in 0..payers {
+        let (client, ended) = (stage.client(), Rc::clone(&ended));
+        stage.client().spawn(async move {
+            loop {
+                _ = client.await_place().await.hold_for(client.read(key(number))).await;
+                ended.update(|count| count + 1);
+            }
+        });
+    }
+    ended
+}
+
+fn ended_within(stage: &mut Stage, ended: &Cell<u32>, seconds: u64) -> u32 {
+    ended.set(0);
+    stage.pass(Duration::from_secs(seconds));
+    ended.get()
+}
+
+#[test]
+fn payments_regain_their_rate_within_seconds_of_a_slow_spell_at_the_nodes() {
+    let (mut stage, ..) = warm();
+    let delay = |stage: &mut Stage, ms| {
+        stage.members.values_mut().for_each(|member| member.delay = Duration::from_millis(ms));
+    };
+    delay(&mut stage, 100);
+    let ended = keep_paying(&stage, 100);
+    let calm = ended_within(&mut stage, &ended, 2);
+    delay(&mut stage, 1000);
+    stage.pass(Duration::from_secs(10));
+    delay(&mut stage, 100);
+    stage.pass(Duration::from_secs(5));
+    let later = ended_within(&mut stage, &ended, 2);
+    assert!(later * 10 >= calm * 9, "{calm}, and then {later}");
+}
+
+#[test]
+fn a_host_does_not_take_its_own_pauses_for_a_full_link() {
+    let (mut stage, ..) = warm();
+    stage.members.values_mut().for_each(|member| member.delay = Duration::from_millis(100));
+    stage.client().spawn(read_all(stage.client(), 10_000));
+    stage.pass(Duration::from_secs(2));
+    for _ in 0..20 {
+        stage.now = stage.now + Duration::from_secs(1);
+        stage.pass(Duration::from_millis(130));
+        assert!(!stage.client().is_network_busy());
+    }
+}
+
+#[test]
+fn a_host_with_pauses_still_notices_a_narrow_link() {
+    let (mut stage, ..) = warm();
+    stage.narrow = Some(Narrow::new(Duration::from_micros(30)));
+    let (_ended, mut busy) = (keep_paying(&stage, 100), 0);
+    for _ in 0..40 {
+        stage.now = stage.now + Duration::from_millis(100);
+        stage.pass(Duration::from_millis(150));
+        busy += u32::from(stage.client().is_network_busy());
+    }
+    assert!(busy > 10, "{busy}");
 }
