@@ -87,7 +87,7 @@ impl Crowd {
         let mut payment = Payment::to(payee.wallet.address(), Amount(10));
         payment.recipients[0].memo = number.to_string();
         self.town.world.spawn(self.host, async move {
-            [&payer, &payee].map(|it| it.add_reasons(1));
+            [&payer, &payee].iter().for_each(|it| it.add_reasons(1));
             client.sleep(MARGIN).await;
             payer.wallet.send(payment).await.unwrap();
             while !payee.memos.borrow().contains(&number.to_string()) {
@@ -96,7 +96,7 @@ impl Crowd {
             let now = Duration::from_micros(client.now().0);
             ends.borrow_mut()[number] = Some(now - due);
             client.sleep(MARGIN).await;
-            [&payer, &payee].map(|it| it.add_reasons(-1));
+            [&payer, &payee].iter().for_each(|it| it.add_reasons(-1));
         });
     }
 
