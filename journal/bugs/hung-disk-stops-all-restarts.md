@@ -12,3 +12,4 @@
 **Cost.** Two short threads for each node every 2 s.
 
 **Test.** `a_supervisor_starts_a_node_while_the_disk_of_another_hangs`, in `crates/thistle/tests/commands/unattended.rs`. A pipe in place of the key file stands for the mount.
+The tester's script no longer gets through its set-up, since a node now refuses a store on FUSE. With only a link to the node on the paused mount, it fails before the fix and passes after it.
