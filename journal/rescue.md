@@ -51,6 +51,6 @@ A folder that cannot read a page of the log now goes on with what came before it
 ## What is left
 
 - A false word can burn coins. So can a spend that a dead copy left only with liars.
-- [A last home that is behind](bugs/rescue-trusts-a-home-that-was-stalled.md) is trusted.
+- [A last home that is behind](bugs/rescue-trusts-a-home-that-was-stalled.md) is trusted if only a copy of 0.7.0 has passed it by.
 - What follows an unread page is not used, though the head may have it.
 - The API and the page have no rescue, since it wants every server stopped. A browser's wallet is rescued from its words.

@@ -345,6 +345,11 @@ impl<E: Into<Vec<u8>>> Log<E> {
         Ok(true)
     }
 
+    /// Whether any home is in a listed stalled cell, and so is not [backed up](Self::back_up).
+    pub fn has_stalled_home(&self, stalls: &Stalls) -> bool {
+        !stalls.is_empty() && self.0.keys().homes().iter().any(|home| stalls.contains(home))
+    }
+
     /// Whether too many homes are in listed stalled cells to leave a quorum.
     pub fn is_stalled(&self, stalls: &Stalls) -> bool {
         self.0.keys().homes().iter().filter(|home| !stalls.contains(home)).count() < QUORUM

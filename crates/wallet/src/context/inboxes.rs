@@ -29,6 +29,8 @@ const MAX_LEFT: usize = 16 * MAX_ERRANDS;
 #[derive(Default)]
 pub(crate) struct Clearing {
     gathered: RefCell<BTreeMap<u32, Vec<NoteId>>>,
+    /// A stalled home lacks the payments of some.
+    needs_marker: Cell<bool>,
     due_at: Cell<Time>,
     /// Those that this run would have cleared, if the wallet took no desks.
     left: RefCell<BTreeSet<(u32, NoteId)>>,
@@ -158,7 +160,7 @@ impl Context {
 
     /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
     pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
-        let Clearing { gathered, due_at, left } = &self.clearing;
+        let Clearing { gathered, needs_marker, due_at, left } = &self.clearing;
         // A thief of a desk's key could take a payment out of the log. So only the signer clears, and keeps the notes.
         if self.takes_desks() != Ok(false) {
             let each = notes.iter().flat_map(|(number, ids)| ids.iter().map(|id| (*number, *id)));
@@ -169,10 +171,16 @@ impl Context {
         for (number, notes) in notes {
             gathered.borrow_mut().entry(number).or_default().extend(notes);
         }
+        needs_marker.update(|needs| needs || self.has_stalled_home());
         if is_first {
             self.client().sleep_until(due_at.get()).await;
             due_at.set(self.now() + CLEARING_GAP);
-            join_all(gathered.take().iter().map(|(at, notes)| self.clear_notes(*at, notes))).await;
+            let mut notes = gathered.take();
+            if needs_marker.take() {
+                let Ok(replaced) = self.leave_marker().await else { return };
+                notes.entry(0).or_default().extend(replaced);
+            }
+            join_all(notes.iter().map(|(at, notes)| self.clear_notes(*at, notes))).await;
         }
     }
 

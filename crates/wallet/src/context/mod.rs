@@ -11,6 +11,7 @@ mod gate;
 mod ids;
 mod inboxes;
 mod log;
+mod markers;
 mod part;
 mod presence;
 mod reading;
@@ -46,6 +47,7 @@ use chores::Chores;
 use flushing::Flushes;
 use gate::Gate;
 use inboxes::{Clearing, InboxKeys, SpareNotes};
+use markers::Markers;
 use presence::Presence;
 use settles::Certificates;
 
@@ -92,6 +94,7 @@ pub(crate) struct Context {
     inbox_keys: InboxKeys,
     spare_notes: SpareNotes,
     clearing: Clearing,
+    markers: Markers,
     tasks: RefCell<BTreeMap<u64, Task<()>>>,
     tasks_started: Cell<u64>,
     failure: RefCell<Option<WalletError>>,
@@ -127,6 +130,7 @@ impl Context {
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
             clearing: Clearing::default(),
+            markers: Markers::default(),
             tasks: RefCell::default(),
             tasks_started: Cell::new(0),
             failure: RefCell::default(),

@@ -363,6 +363,9 @@ impl Receiving {
             Some(opened) => *opened,
             None => self.client().compute(self.opening(&claim, receiver)).await,
         };
+        if opened.is_err() && self.keeps_marker(claim.address_number, &claim.note) {
+            return Ok(());
+        }
         let received = opened.as_ref().ok();
         let place = place.zip(received).map(|(place, it)| place.by_date(it));
         if let (Some(holds), Ok(received)) = (&*self.filter.borrow(), &opened)

@@ -35,8 +35,8 @@ pub struct RescueReport {
     pub unknown_notes: u64,
     /// A stalled cell holds an inbox, or hides a payment in some other way.
     pub has_stalled_records: bool,
-    /// The store began from the seed alone, could not read the log at any home, or has met payments that the log lacks.
-    /// So coins may be missing from all these amounts.
+    /// The store began from the seed alone, could not read the log at any home, or has met payments or entries that
+    /// its log lacks. So coins may be missing from all these amounts.
     pub lacks_records: bool,
     /// The ids of the payments that have not ended. Each is final or may become so, and a repeat goes on with it.
     pub open_orders: Vec<String>,
@@ -102,7 +102,10 @@ impl Rescue {
             paid: self.paid()?,
             unknown_notes: self.receiving.count_unknown(),
             has_stalled_records: self.receiving.hides_records(),
-            lacks_records: !has_log || self.is_outdated() || self.is_restoring(),
+            lacks_records: !has_log
+                || self.is_behind_marker()
+                || self.is_outdated()
+                || self.is_restoring(),
             untold: self.untold()?,
             ..RescueReport::default()
         };

@@ -1,5 +1,6 @@
 //! What a report says of all that a rescue cannot see or finish.
 
+use thistle_client::{Access, Inbox, NoteId};
 use thistle_money::WalletKeys;
 use thistle_wallet::UnpaidPayout;
 use thistle_wallet::payout::{Aim, Payout};
@@ -225,7 +226,6 @@ fn an_unchecked_coin_of_a_seed_from_before_the_log_is_checked_and_moved() {
 
 /// The phone takes the income in while the last home is listed as stalled. No copy runs once that has reopened.
 #[test]
-#[should_panic(expected = "it is called whole")] // Known bug: rescue-trusts-a-home-that-was-stalled
 fn a_last_home_that_has_been_stalled_itself_is_not_trusted() {
     let mut scene = Scene::new();
     let (phone, laptop) = (scene.town.restore(scene.owner.name), scene.reopened());
@@ -237,4 +237,87 @@ fn a_last_home_that_has_been_stalled_itself_is_not_trusted() {
     scene.freeze();
     let report = scene.rescue(&laptop);
     assert!(report.moved.0 == 7500 || !report.is_whole(), "it is called whole: {report:?}");
+}
+
+/// Counts the notes in the main inbox, and clears them if it `is_junk`.
+fn notes_in_main_inbox(scene: &mut Scene, is_junk: bool) -> usize {
+    let (network, keys) =
+        (scene.town.world.network().id(), WalletKeys::from_seed(&seed(scene.owner.name).0));
+    let receiver = keys.view().receiver(0);
+    let (secret, inbox) = (receiver.inbox_secret(network), Inbox::of(&receiver.address(network)));
+    let id = scene.town.world.add_client();
+    let client = scene.town.world.client(id);
+    scene.town.world.block_on(id, async move {
+        let notes = client.list(Access { secret: &secret, keeper: inbox.keeper }).await.unwrap();
+        let junk = Vec::from_iter(notes.iter().filter(|_| is_junk).map(NoteId::of));
+        client.clear_as(Some(&keys.clearing_secret(0, network)), &secret, &junk).await.unwrap();
+        notes.len()
+    })
+}
+
+/// Returns the phone, the laptop that it has left behind, and the nodes that the last home has lost.
+fn take_income_beside_a_stalled_home(scene: &mut Scene) -> (Holder, Holder, Vec<Id>) {
+    let (mut phone, laptop) = (scene.town.restore(scene.owner.name), scene.reopened());
+    let (lost, _) = scene.town.make_stall(scene.homes[2]);
+    for _ in 0..3 {
+        scene.town.send(&scene.bank, plain(&phone, 500)).unwrap();
+        scene.town.try_sync(&phone).unwrap();
+        scene.town.world.run_for(SECOND);
+        phone = scene.town.run_again(&phone);
+        assert_eq!(notes_in_main_inbox(scene, false), 1, "the inbox fills, or has no marker");
+    }
+    (phone, laptop, lost)
+}
+
+#[test]
+fn the_folder_that_has_what_such_a_home_lacks_is_rescued_whole() {
+    let mut scene = Scene::new();
+    let (phone, _, lost) = take_income_beside_a_stalled_home(&mut scene);
+    scene.town.reopen(&lost);
+    scene.freeze();
+    let report = scene.rescue(&phone);
+    assert!(report.is_whole() && report.moved.0 == 8500, "{report:?}");
+}
+
+#[test]
+fn so_is_any_folder_once_a_sync_has_brought_that_home_up_to_date() {
+    let mut scene = Scene::new();
+    let (phone, laptop, lost) = take_income_beside_a_stalled_home(&mut scene);
+    scene.town.reopen(&lost);
+    scene.town.sync(&phone);
+    scene.town.world.run_for(5 * SECOND);
+    assert_eq!(notes_in_main_inbox(&mut scene, false), 0, "the marker stays");
+    scene.town.crash(&phone);
+    scene.freeze();
+    let report = scene.rescue(&laptop);
+    assert!(report.is_whole() && report.moved.0 == 8500, "{report:?}");
+}
+
+#[test]
+fn no_note_is_cleared_beside_a_stalled_home_before_its_marker_stands() {
+    let mut scene = Scene::new();
+    let (phone, laptop) = (scene.town.restore(scene.owner.name), scene.reopened());
+    let (lost, _) = scene.town.make_stall(scene.homes[2]);
+    drop_requests(&mut scene.town, &phone, |it| matches!(it, Request::Post { .. }));
+    scene.town.send(&scene.bank, plain(&phone, 500)).unwrap();
+    scene.town.try_sync(&phone).unwrap();
+    scene.town.world.run_for(60 * SECOND);
+    scene.town.crash(&phone);
+    scene.town.reopen(&lost);
+    scene.freeze();
+    assert_eq!(scene.rescue(&laptop).moved.0, 7500);
+}
+
+/// A copy of release 0.7.0 posts none, and clears another's.
+#[test]
+#[should_panic(expected = "it is called whole")] // Known bug: rescue-trusts-a-home-that-was-stalled
+fn a_stalled_home_is_not_trusted_although_its_marker_is_gone() {
+    let mut scene = Scene::new();
+    let (phone, laptop, lost) = take_income_beside_a_stalled_home(&mut scene);
+    scene.town.crash(&phone);
+    notes_in_main_inbox(&mut scene, true);
+    scene.town.reopen(&lost);
+    scene.freeze();
+    let report = scene.rescue(&laptop);
+    assert!(report.moved.0 == 8500 || !report.is_whole(), "it is called whole: {report:?}");
 }
