@@ -75,7 +75,11 @@ impl Books {
                 self.log_address(number, nonce)?;
                 self.events.push(Event::Addresses);
             }
-            Record::Attached { name, value } => _ = self.log_attachment(&name.0, &value.0)?,
+            Record::Attached { name, value } => {
+                if self.log_attachment(&name.0, &value.0)? {
+                    self.hear_of_attachment(&name.0, &value.0, now_unix_ms)?;
+                }
+            }
             Record::Lost { coin, .. } if self.is_coin_used(&coin.key)? => {}
             Record::Lost { coin, unix_ms } => {
                 self.log_use(&coin.key);

@@ -108,6 +108,9 @@ impl<'a> Search<'a> {
                     books.reveal_unparked_claims();
                 }
             })?;
+            if is_answered && log_check == LogCheck::Confirm && !watching.is_online() {
+                watching.write(|books| books.log_if_empty(start_unix_ms))?;
+            }
             if !watching.is_restoring() {
                 freshness.searched_from(start);
                 watching.signal.notify_all();

@@ -145,6 +145,15 @@ fn a_restored_copy_lets_no_payer_date_a_payment_before_the_last_income_or_close_
 }
 
 #[test]
+fn nor_before_the_first_sync_of_a_wallet_that_has_had_no_income() {
+    let days = days_after_restore(|town, _, shop| {
+        town.sync(shop);
+        town.world.run_for(Duration::from_secs(5));
+    });
+    assert_eq!(days, [90, 95, 400]);
+}
+
+#[test]
 #[should_panic(expected = "the payer has dated it")] // Known bug: payers-clock-dates-a-receipt-a-year-back
 fn no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
