@@ -30,3 +30,4 @@ An independent tester (a model) found that `node join` chose keys with no regard
 A new key now avoids that. `a_new_key_has_its_tombstone_outside_stalled_cells` in `crates/thistle/src/node/join.rs` failed before. A key from `node init` or the keyring can still wait so.
 
 **What is left.** A seat has no tombstone if it retired before 0.7.0, or while the slot's cell was stalled. A retiring node that runs another program can leave none, but gains nothing: it could have kept its seat with `leave`.
+`so_does_one_that_has_left_no_tombstone` is expected to fail.

@@ -21,3 +21,4 @@
 **What is left.** Nodes of 0.7.0, and all at level 1, still report sealed cells. In the first 5 minutes of a cut, a spend that brings no certificate can fail while `health` is well.
 
 **Test.** `under_a_cut_between_nodes_it_is_well_just_while_payments_pass` compares the two for 8 minutes and after the cut, both ways and in each direction. It fails without either fix.
+`the_first_minutes_of_a_cut_are_not_well_if_a_spend_without_certificates_fails` is expected to fail.

@@ -1,4 +1,4 @@
-# The payroll omits silent nodes that stand aside (open)
+# The payroll omits silent nodes that stand aside
 
 **Found by** an independent tester (a model) of the fixes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** [Silent members](payroll-omits-members-behind-a-bad-link.md) now stop it. A silent outsider does not, since it looks like any node that died and was evicted.
 
-**Fix.** None yet. To count them all as silent would stop every payroll until dead seats grow old. A node that stands aside needs a neighbour to vouch for it.
+**Fix.** Such a node is asked for 20 s, where a member that is silent for 5 s stops the payroll. So a link that is bad enough to hide it nearly always hides a member too. One that stays silent is named as dead or standing aside.
+To count them all as silent would stop every payroll after any node's death, and its operator would pass `--skip-silent` for good.
 
-**Test.** None.
+**Cost.** The command takes 20 s, and not 5, if a node of a crowded machine is dead.
+
+**Test.** `a_node_that_stands_aside_stays_on_the_payroll_although_it_is_slow_to_answer`, in `crates/thistle/tests/commands/machines.rs`. At 60% loss the tester's script now had 16 whole payrolls and 4 refusals in 20 runs.

@@ -13,3 +13,4 @@
 **Cost.** Removing an unknown name uses one of the 10,000 changes.
 
 **What it leaves.** An `add` that changes nothing logs nothing, since scripts repeat it. So a `remove` that another copy left unfinished, with "may or may not change", can still follow it. `send` then pays nothing.
+`an_unfinished_removal_does_not_follow_another_copys_later_addition` is expected to fail.

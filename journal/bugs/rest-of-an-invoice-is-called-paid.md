@@ -21,7 +21,7 @@ The field is outside the id and the checksum, and earlier releases ignore it. No
 
 **Cost.** A row at the shop for each invoice with two payments or more. A payer that meets such a request reads its whole history once.
 
-**What is left.** A program that takes the request apart, and sends only its address, amount and memo, is still refused, since its bytes are a repeat's. So is a payer of 0.6.0.
+**What is left.** A program that takes the request apart, and sends only its address, amount and memo, is still refused, since its bytes are a repeat's. So is a payer of 0.6.0. `so_it_is_for_a_program_that_takes_the_request_apart` is expected to fail.
 The shop names equal parts among an invoice's last 16 payments. The page asks before it pays, as for any equal payment.
 
 **After 0.7.0.** A payout's row was refused too. A file's rows now carry `x-counted` to the guard, which skips those single payments. No record changes.

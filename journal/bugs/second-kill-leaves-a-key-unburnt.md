@@ -16,4 +16,4 @@ A build that printed whether any member had answered ran the same trace on 24 no
 
 **Fix.** The cheat goes on until an honest member has answered with more than `Busy`, and then stops as before. The checker is unchanged, so every such key must burn.
 
-**Test.** That trace, which is `experiments/second-kill.trace`.
+**Test.** That trace, which is `experiments/second-kill.trace`. Seeds 1 to 4 now burn all 960 keys.

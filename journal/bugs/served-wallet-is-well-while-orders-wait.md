@@ -10,7 +10,8 @@
 
 **Cost.** One payment to a stalled cell would take a shop off its load balancer. So a balancer asks `/health?only=serving`, which answers as before.
 
-**What is left.** A payout's rows are no orders, and do not count. Nor does a paid order whose payee is untold: a later tester saw 200 beside one of 90 s, against the manual.
-To count those would let any payee with a full inbox make a shop unwell. Neither has a test.
+**Later.** A paid order whose payee was untold did not count, and a tester saw 200 beside one of 90 s, against the manual. It counts now. So a payee with a full inbox can raise the alert, but cannot close a shop at its balancer.
 
-**Test.** `a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serving`.
+A payout's rows were thought not to count. Those in a transaction do, and rows for stalled inboxes end their run with an error, and do not wait. Rows that wait for coins were not tried.
+
+**Tests,** in `lab/thistle-lab/tests/shop/stalls.rs`: `a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serving`, and the two before it.

@@ -6,8 +6,9 @@
 
 **Cause.** An order for all [gives way to an open payout](waiting-all-takes-a-payouts-money.md), but the payout's count of funds still left that order its money.
 
-**Fix.** An order for all has no claim while a payout is open. The first mend dropped its claim always, and the next tester had a dry run pass beside a `send all` that then took the money.
+**Fix.** An order for all has no claim if it wants more than open payouts leave, since it will then be refused. The first mend dropped its claim always, and the next tester had a dry run pass beside a `send all` that then took the money.
+The second dropped it beside any open payout, which left that fault to a second payout.
 
-**Test.** `a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded`.
+**Tests.** `a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded` and the one after it.
 
-**Cost.** While another payout is open, a dry run can still overlook such a `send all`. The refusal of the payment of all gives no reason.
+**Cost.** The refusal of the payment of all gives no reason.

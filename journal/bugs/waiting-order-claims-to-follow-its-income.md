@@ -12,3 +12,4 @@ Now no intent has the flag, and a payer [tells of a moment afterwards](../income
 **Test.** `an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again`, in `crates/wallet/tests/wallet/busy_copies.rs`.
 
 **What remains.** Readers still go by the flags of a server that runs 0.6.0, or they would seldom be complete beside it.
+`an_intent_of_0_6_0_leaves_readers_to_list_again_as_any_other_does`, in `crates/books/src/fold/moved_tests.rs`, is expected to fail.

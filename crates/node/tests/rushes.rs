@@ -295,6 +295,23 @@ fn members_that_move_onto_one_machine_bring_in_no_third() {
 }
 
 #[test]
+#[should_panic(expected = "a third is drawn in")] // Known bug: departure-draws-in-a-third
+fn the_departure_of_another_machines_node_brings_in_no_third() {
+    let mut scene = Scene::of(Plan { nodes: 32, machines: 32, ..plan(1) });
+    let large = add(&mut scene, std::iter::repeat_n(LARGE, 16));
+    let world = &mut scene.world;
+    world.run_for(6 * SOON);
+    assert_eq!(crowd(world, &large), 2);
+    for leaver in world.nodes().into_iter().take(20) {
+        world.crash(leaver);
+        for _ in 0..1000 {
+            world.run_for(Duration::from_millis(20));
+            assert!(crowd(world, &large) <= 2, "a third is drawn in");
+        }
+    }
+}
+
+#[test]
 fn a_machine_whose_address_changes_brings_in_no_third() {
     for seed in 0..3 {
         let mut scene = Scene::of(Plan { seed, ..plan(2) });

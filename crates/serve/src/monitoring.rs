@@ -53,8 +53,7 @@ async fn examine(shop: Shop) -> Health {
         let has_log =
             matches!(read, Some(Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided)));
         let orders = wallet.orders().ok().filter(|_| has_log && !wallet.is_restoring())?;
-        let mut unpaid = orders.iter().filter(|order| !order.is_sent);
-        Some(unpaid.any(|order| unix_ms().saturating_sub(order.unix_ms) > OVERDUE_AFTER_MS))
+        Some(orders.iter().any(|order| unix_ms().saturating_sub(order.unix_ms) > OVERDUE_AFTER_MS))
     });
     let health = match tokio::time::timeout(2 * NETWORK_PATIENCE, asked).await {
         Ok(Ok(Some(false))) => Health::Well,

@@ -151,6 +151,19 @@ fn an_intent_is_void_after_another_of_its_id_or_a_stop_of_its_life() {
 }
 
 #[test]
+#[should_panic(expected = "its flag is believed")] // Known bug: waiting-order-claims-to-follow-its-income
+fn an_intent_of_0_6_0_leaves_readers_to_list_again_as_any_other_does() {
+    let [bare, flagged] = [&[1, 0][..], &[3, 0, 0, 1]].map(|numbers| {
+        let mut log = Log::unmoved();
+        let bytes = intent(&log.payment("rent", coin(0))).encode();
+        log.fold_entry(&[bytes.strip_suffix(&[1, 0]).unwrap(), numbers].concat());
+        log.0.take_events().iter().any(|event| matches!(event, crate::Event::Unordered))
+    });
+    assert!(bare);
+    assert!(flagged, "its flag is believed");
+}
+
+#[test]
 fn one_trip_does_not_use_a_coin_twice() {
     let mut log = Log::moved();
     let [rent, gas] = ["rent", "gas"].map(|id| log.payment(id, coin(0)));

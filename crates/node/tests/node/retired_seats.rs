@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_overlay::Position;
-use thistle_protocol::{Message, position_of};
+use thistle_protocol::{Message, Request, position_of};
 use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -108,4 +108,21 @@ fn a_retired_seat_stays_out_where_one_that_only_left_returns() {
     let apart = || (0..20).map(|step| seated(2, step * SOON)).find(|it| it.2).unwrap();
     assert_eq!(returns_among_strangers(apart(), true, World::leave), Some(true));
     assert_eq!(returns_among_strangers(apart(), true, World::retire), Some(false));
+}
+
+/// So it is for one that retired before release 0.7.0, or while its tombstone's cell was stalled.
+#[test]
+#[should_panic(expected = "it is back")] // Known bug: forgotten-retired-seat-returns
+fn so_does_one_that_has_left_no_tombstone() {
+    let retire = |world: &mut World, id: Id| {
+        world.filter(move |envelope| match envelope.message {
+            Message::Request { body: Request::Prepare { .. }, .. } if envelope.from == id => {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        world.retire(id);
+    };
+    let apart = (0..20).map(|step| seated(2, step * SOON)).find(|it| it.2).unwrap();
+    assert!(!returns_among_strangers(apart, true, retire).unwrap(), "it is back");
 }

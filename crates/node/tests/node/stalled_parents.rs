@@ -195,3 +195,15 @@ fn an_unsaved_settle_that_has_passed_a_child_is_saved_when_its_cell_reopens() {
         assert_eq!(pass_an_unsaved_settle(seed, tactic), Ok(true), "{tactic:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: stalled-cell-repeats-an-unsaved-settle
+fn no_child_passes_on_a_settle_that_only_three_members_have_marked() {
+    let (mut scene, payment) = scene(0);
+    let (lock, vouches) = (lock(&payment.spend), scene.vouches(&payment.spend));
+    let (cut_off, rest) = payment.group.split_at(3);
+    cut_off.iter().for_each(|node| scene.isolate(*node));
+    assert!(rest[..3].iter().all(|member| scene.hand(*member, lock, &vouches)));
+    scene.world.run_for(EVICTED_AND_LISTED);
+    assert!(scene.write(&payment.coin.pay(1).0).is_err(), "it passes");
+}

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::select_ok;
 use serde_json::json;
 use thistle_client::Client;
@@ -280,11 +280,20 @@ fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Purchase) -> R
     } else {
         session.block_on(join_unmarked(&client, &wallet, secret, &mut progress, report))?
     };
-    let admission = match joined {
-        Err(error @ JoinError::UnknownWallet) => bail!("{error}. If this is it, add --same-wallet"),
-        joined => joined?,
-    };
+    let admission = joined.map_err(explain)?;
     Ok(KeptSeat::of(node, client.network().id(), admission.position(), Some(admission))?)
+}
+
+/// The exit code goes by the wallet's own error, as that of `send` does.
+fn explain(error: JoinError) -> anyhow::Error {
+    match error {
+        JoinError::UnknownWallet => anyhow!("{error}. If this is it, add --same-wallet"),
+        JoinError::Payment(cause) if !cause.is_refusal() => anyhow!(cause).context(
+            "whether the ticket's price is paid is unknown. Keep the node's directory and join \
+             again in it, which does not pay twice",
+        ),
+        error => error.into(),
+    }
 }
 
 /// The network has all that a join has done, so a damaged record of that gives way to an empty one.
@@ -377,6 +386,17 @@ mod tests {
     use thistle_world::{Plan, World};
 
     use super::*;
+
+    #[test]
+    fn a_join_whose_price_may_yet_be_paid_exits_3() {
+        use std::process::ExitCode;
+
+        use thistle_wallet::SendError;
+
+        let code = |error| thistle_wallet_cli::exit_with(&explain(JoinError::Payment(error)));
+        assert_eq!(code(SendError::IdInUse), ExitCode::from(3));
+        assert_eq!(code(SendError::IdClosed), ExitCode::FAILURE);
+    }
 
     #[test]
     fn a_new_key_has_its_tombstone_outside_stalled_cells() {

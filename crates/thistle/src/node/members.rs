@@ -19,6 +19,8 @@ use thistle_runtime::Driver;
 /// Members asked at once, and how long each may take.
 const WINDOW: usize = 512;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A silent node that is no member stops no payroll, since it may be dead. So a bad link gets more chances.
+const ROUNDS_FOR_OUTSIDERS: usize = 4;
 /// Of a node's key, in a memo.
 const KEY_DIGITS: usize = 16;
 const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - "payout  for node ".len() - KEY_DIGITS;
@@ -128,7 +130,10 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         let asked = stream::iter(seats.into_values()).map(|seat| ask(&client, seat, &ages));
         (asked.buffer_unordered(WINDOW).collect::<Vec<_>>().await, silent_zones)
     })?;
-    members.retain(|member| member.answered || !member.stands_aside);
+    let is_unheard = |member: &mut Member| member.stands_aside && !member.answered;
+    for Member { key, address, .. } in members.extract_if(.., is_unheard) {
+        notice!("left out: {key} at {address} did not answer, and is dead or stands aside");
+    }
     let found = Vec::from_iter(members.iter().map(|member| member.position));
     if let Err(error) = SeatAges::read(directory)?.introduce(directory, &found) {
         notice!("nodes that have long stood aside will not age here: {error}");
@@ -211,10 +216,13 @@ fn payout_file(members: &[Member], args: &Args) -> String {
 }
 
 async fn ask(client: &Client, seat: Seat, ages: &SeatAges) -> Member {
-    let answer = match client.call(seat.peer(), Request::Payout).await {
-        Ok(Reply::Payout(address)) => Some(address.map(|address| *address)),
-        _ => None,
-    };
+    let mut answer = None;
+    for _ in 0..if seat.stage.is_live() { 1 } else { ROUNDS_FOR_OUTSIDERS } {
+        if let Ok(Reply::Payout(address)) = client.call(seat.peer(), Request::Payout).await {
+            answer = Some(address.map(|address| *address));
+            break;
+        }
+    }
     // One address for another network would stop the whole payout.
     let is_payable = |deposit: &Deposit| deposit.is_payable_on(client.network().id());
     Member {

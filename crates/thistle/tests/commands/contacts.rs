@@ -114,3 +114,17 @@ fn no_unfinished_change_takes_effect_after_an_answer_that_denies_it() {
     folder.run(&format!("wallet --dir alice contact add Bob {bob}"));
     assert_eq!(names_after_a_payment("c"), ["Bob"]);
 }
+
+#[test]
+#[should_panic(expected = "the older removal wins")] // Known bug: removed-contact-comes-back
+fn an_unfinished_removal_does_not_follow_another_copys_later_addition() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    folder.run(&format!("wallet --dir alice contact add Bob {bob}"));
+    leave_unfinished(&scene, 1, "Bob", None);
+    folder.run(&format!("wallet --dir again contact add Bob {bob}"));
+    folder.run(&format!("wallet --dir alice send {bob} 1 --id a"));
+    let list = folder.json("wallet --dir again contact list");
+    assert_eq!(list["contacts"][0]["name"], "Bob", "the older removal wins");
+}

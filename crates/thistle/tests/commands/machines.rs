@@ -3,7 +3,9 @@
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::process::Output;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use thistle_daemon::{Config, Founders, NodeDirectory, control};
 use thistle_node::Phase;
 use thistle_program::files::read_network;
@@ -177,6 +179,25 @@ fn the_seat_of_a_node_that_only_ever_stood_aside_is_idle_once_it_has_died_or_lef
     assert_eq!(folder.json(&join)["reused"], true);
     let heir = NodeDirectory::open(folder.path("heir")).unwrap();
     assert!(heir.handed_over().unwrap().is_some(), "the repeated leave told nobody");
+}
+
+#[test]
+fn a_node_that_stands_aside_stays_on_the_payroll_although_it_is_slow_to_answer() {
+    let folder = Folder::new();
+    let nodes = launch(&folder, &[151, 151, 151, 152, 153, 154, 155, 156, 157]);
+    let third = &nodes[await_aside(&folder)];
+    let count = || folder.json("node members --dir n8")["members"].as_array().unwrap().len();
+    let status = || control::status(&folder.path("n8")).map(|it| it.node);
+    wait_until("eight members serve", || {
+        status().is_ok_and(|it| it.members == 8 && it.is_at_rest())
+    });
+    third.signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        let counting = scope.spawn(count);
+        std::thread::sleep(Duration::from_secs(7));
+        third.signal(Signal::CONT);
+        assert_eq!(counting.join().unwrap(), 9, "it goes unpaid");
+    });
 }
 
 /// Which of the first three nodes stands aside.

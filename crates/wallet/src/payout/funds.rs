@@ -36,7 +36,7 @@ impl Payouts {
                 left.0 = left.0.saturating_sub(total.0);
             }
         }
-        for claim in self.orders.claims(self.owed_by_payouts()? > Amount::ZERO)? {
+        for claim in self.orders.claims(funds.0.saturating_sub(self.owed_by_payouts()?.0))? {
             // One that the wallet cannot afford will be refused.
             left.0 = left.0.checked_sub(claim).unwrap_or(left.0);
         }

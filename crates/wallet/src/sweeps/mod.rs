@@ -61,7 +61,7 @@ impl Sweeps {
     /// What the wallet has yet to find coins for.
     fn promised(&self, leaving: Leaving) -> Result<u64> {
         let drafts = self.orders.drafted_orders()?;
-        let mut claims = self.orders.claims(false)?;
+        let mut claims = self.orders.claims(u64::MAX)?;
         claims.extend(drafts.iter().flat_map(|it| &it.recipients).map(|it| it.amount.0));
         if leaving == Leaving::PaymentsAndPayouts {
             claims.push(self.owed_by_payouts()?);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_money::{Address, Amount};
-use thistle_wallet::payout::Aim;
+use thistle_wallet::payout::{Aim, Payout};
 use thistle_wallet::{Asking, Leaving, OrderState, Payment, SendError, Sweep, Waiting};
 
 use crate::completeness::records;
@@ -148,6 +148,19 @@ fn a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded() {
     assert!(pay(&mut town, &till, &wages, "march").is_err(), "the later one came first");
     book(&mut town, &office, &wages, "march", Aim::Pay).unwrap();
     assert_eq!(pay(&mut town, &till, &wages, "march").unwrap().1, None);
+}
+
+#[test]
+fn a_dry_run_counts_a_waiting_payment_of_all_that_has_left_an_open_payout_its_money() {
+    let (mut town, [till, _, cold]) = scene(1, 7);
+    let wages = |units| rows([(cold.wallet.address(), units, "wages".to_owned())]);
+    book(&mut town, &till, &wages(1200), "march", Aim::Pay).unwrap();
+    town.world.isolate(till.id);
+    let _unanswered = start(&mut town, &till, &cold, ("monday".to_owned(), 2800));
+    town.world.run_for(SECOND);
+    let (till, april) = (town.run_again(&till), wages(2000));
+    let payout = Payout::new(&till.wallet, Some(&april), Some("april"), Default::default());
+    assert!(payout.unwrap().rehearse(Aim::Pay).unwrap().lack.is_some(), "it is overlooked");
 }
 
 #[test]

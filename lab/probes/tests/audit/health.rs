@@ -183,3 +183,17 @@ fn three_members_that_answer_all_but_spends_are_not_well() {
     assert!(!payer.pays(&mut world));
     assert!(!health(&mut world).well, "it is called well");
 }
+
+#[test]
+#[should_panic(expected = "it is called well")] // Known bug: health-is-well-while-no-payment-passes
+fn the_first_minutes_of_a_cut_are_not_well_if_a_spend_without_certificates_fails() {
+    let mut world = World::found(Plan { nodes: 7, outputs: Purse::outputs(1), ..Plan::default() });
+    world.settle();
+    world.run_for(Duration::from_secs(10));
+    let (payer, all) = (Payer::new(&mut world), world.nodes());
+    world.partition(&all[..3], &all[3..]);
+    let (id, spend) = (world.add_client(), payer.coin.pay(1).0);
+    let client = world.client(id);
+    let is_saved = world.block_on(id, async move { client.write(&spend).await.is_ok() });
+    assert!(is_saved || !health(&mut world).well, "it is called well");
+}

@@ -146,6 +146,26 @@ fn the_rest_of_an_invoice_is_paid_after_an_equal_first_part() {
 }
 
 #[test]
+#[should_panic(expected = "the rest is called paid")] // Known bug: rest-of-an-invoice-is-called-paid
+fn so_it_is_for_a_program_that_takes_the_request_apart() {
+    let market = Market::open(None);
+    let to = address(&market.shop);
+    market.shop.full.post("/v1/invoices", &json!({ "reference": "a", "amount": 10 })).unwrap();
+    market.pay("half", &to, 5, "invoice:a");
+    let mut invoice = json!({});
+    market.wait_until("the half has come", || {
+        invoice = market.shop.full.get("/v1/invoices/a").unwrap();
+        invoice["received"] == 5
+    });
+    let request = invoice["uri"].as_str().unwrap().parse::<PaymentUri>().unwrap();
+    let (id, to) = (request.payment_id(), request.address.to_string());
+    let rest = json!({ "id": id, "to": to, "amount": 5, "memo": "invoice:a" });
+    let (status, _) = market.customer.full.call("/v1/payments", Some(&rest)).unwrap();
+    assert!(matches!(status, 200 | 409), "{status}");
+    assert_eq!(status, 200, "the rest is called paid");
+}
+
+#[test]
 fn the_repeat_of_what_another_copy_has_paid_costs_its_token_nothing() {
     let mut market = Market::open(None);
     let (to, clerk) = (&address(&market.shop), &restart(&mut market, |_| {}));

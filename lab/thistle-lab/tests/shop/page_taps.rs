@@ -97,3 +97,21 @@ fn taps_on_send_pay_nothing_that_was_filled_in_between_them() {
     assert_eq!([browser.text("#pay"), browser.text("#send-result")], ["Send", &said]);
     browser.await_text("#moved", "that tap did nothing");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "the newcomer is hit")] // Known bug: first-tap-hits-a-row-that-has-moved
+fn a_first_tap_does_not_hit_a_row_that_has_just_come_under_the_finger() {
+    let market = Market::open(None);
+    add(&market.shop.full, "Bob", &address(&market.customer));
+    let browser = narrow_till(&market);
+    browser.await_text("#contact-list", "Bob");
+    let place = browser.find_place("#contact-list button");
+    add(&market.shop.full, "Ann", &address(&market.shop));
+    browser.await_text("#contact-list", "Ann");
+    bring_and_tap(&browser, "#contact-list button", &place);
+    market.wait_until("the tap is taken", || {
+        ["#chosen", "#moved"].iter().any(|it| !browser.text(it).is_empty())
+    });
+    assert!(!browser.text("#chosen").contains("Ann"), "the newcomer is hit");
+}

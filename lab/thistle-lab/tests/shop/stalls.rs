@@ -236,8 +236,8 @@ fn beside_a_stalled_inbox_a_server_still_knows_which_invoices_and_proofs_it_has(
     assert_fails(&shop.full, &proof, None, 404, "no payment");
 }
 
-#[test]
-fn a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serving() {
+/// A market with a payee, and the nodes without which both its inboxes stall, and the customer can still pay.
+fn with_a_payee_to_lose() -> (Market, u8, Value, Vec<PublicKey>) {
     let market = Market::with_nodes(30, None);
     let genesis = Served::genesis_outputs(&[Amount(FORTUNE)])[0].key.address();
     let spared = [&inboxes(&market, 0)[..], &[genesis]].concat();
@@ -251,8 +251,42 @@ fn a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serv
     });
     let (payee, lost) = scenes.next().unwrap();
     let to = address(&market.restore(payee, "payee"));
-    let (payer, health) = (&market.customer.full, |path| market.customer.full.call(path, None));
     market.await_balance(&market.customer, FORTUNE);
+    (market, payee, to, lost)
+}
+
+fn becomes_overdue(market: &Market) -> bool {
+    let patience = Duration::from_secs(180);
+    let health = || market.customer.full.call("/health", None).unwrap().1.to_string();
+    market
+        .fleet
+        .wait_until(patience, "it is overdue", |_| health().contains("over a minute"))
+        .is_ok()
+}
+
+#[test]
+fn a_server_is_not_well_while_a_payee_is_untold_for_over_a_minute() {
+    let (market, _, to, lost) = with_a_payee_to_lose();
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    let payment = json!({ "id": "untold", "to": to, "amount": 7 });
+    assert_eq!(market.customer.full.call("/v1/payments", Some(&payment)).unwrap().0, 504);
+    assert!(becomes_overdue(&market), "it is called well");
+}
+
+#[test]
+fn nor_while_the_row_of_a_payout_waits_for_as_long() {
+    let (market, _, to, lost) = with_a_payee_to_lose();
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    let payout = json!({ "id": "wages", "rows": [{ "to": to, "amount": 7 }] });
+    let (status, answer) = market.customer.full.call("/v1/payouts", Some(&payout)).unwrap();
+    assert_eq!(status, 504, "{answer}");
+    assert!(becomes_overdue(&market), "it is called well");
+}
+
+#[test]
+fn a_server_is_not_well_while_a_payment_waits_for_over_a_minute_but_goes_on_serving() {
+    let (market, payee, to, lost) = with_a_payee_to_lose();
+    let (payer, health) = (&market.customer.full, |path| market.customer.full.call(path, None));
     market.fleet.strike(FaultKind::Kill, &lost).unwrap();
     await_listing(&market, &inboxes(&market, payee), 2, &[&market.customer]);
     market.wait_until("it is well", || health("/health").unwrap().0 == 200);
