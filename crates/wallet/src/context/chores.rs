@@ -256,8 +256,9 @@ impl Context {
             }
             if self.may_clear().await? {
                 chores.clearings.update(|count| count + 1);
-                self.spawn(async |this| {
-                    this.as_chore(this.clear_soon(notes)).await;
+                let is_home_behind = self.has_stalled_home();
+                self.spawn(async move |this| {
+                    this.as_chore(this.clear_soon(notes, is_home_behind)).await;
                     this.chores.clearings.update(|count| count - 1);
                     this.chores.signal.notify_all();
                     Ok(())

@@ -159,7 +159,7 @@ impl Context {
     }
 
     /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
-    pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
+    pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>, is_home_behind: bool) {
         let Clearing { gathered, needs_marker, due_at, left } = &self.clearing;
         // A thief of a desk's key could take a payment out of the log. So only the signer clears, and keeps the notes.
         if self.takes_desks() != Ok(false) {
@@ -171,7 +171,7 @@ impl Context {
         for (number, notes) in notes {
             gathered.borrow_mut().entry(number).or_default().extend(notes);
         }
-        needs_marker.update(|needs| needs || self.has_stalled_home());
+        needs_marker.update(|needs| needs || is_home_behind);
         if is_first {
             self.client().sleep_until(due_at.get()).await;
             due_at.set(self.now() + CLEARING_GAP);

@@ -364,6 +364,7 @@ impl Receiving {
             None => self.client().compute(self.opening(&claim, receiver)).await,
         };
         if opened.is_err() && self.keeps_marker(claim.address_number, &claim.note) {
+            self.memos.borrow_mut().forget(&id);
             return Ok(());
         }
         let received = opened.as_ref().ok();

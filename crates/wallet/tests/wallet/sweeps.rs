@@ -153,12 +153,13 @@ fn a_payment_of_all_that_waits_does_not_leave_that_payout_unfunded() {
 #[test]
 fn a_dry_run_counts_a_waiting_payment_of_all_that_has_left_an_open_payout_its_money() {
     let (mut town, [till, _, cold]) = scene(1, 7);
-    let wages = |units| rows([(cold.wallet.address(), units, "wages".to_owned())]);
-    book(&mut town, &till, &wages(1200), "march", Aim::Pay).unwrap();
+    let wages = |to: &Holder, units| rows([(to.wallet.address(), units, "wages".to_owned())]);
+    let april = wages(&town.create(3), 2000);
+    book(&mut town, &till, &wages(&cold, 1200), "march", Aim::Pay).unwrap();
     town.world.isolate(till.id);
     let _unanswered = start(&mut town, &till, &cold, ("monday".to_owned(), 2800));
     town.world.run_for(SECOND);
-    let (till, april) = (town.run_again(&till), wages(2000));
+    let till = town.run_again(&till);
     let payout = Payout::new(&till.wallet, Some(&april), Some("april"), Default::default());
     assert!(payout.unwrap().rehearse(Aim::Pay).unwrap().lack.is_some(), "it is overlooked");
 }
