@@ -259,12 +259,16 @@ pub(crate) async fn create(
     let is_known = shop.clerk.read(move |books| books.invoice(&known)).await?.is_some();
     // All in one call, since each costs the wallet's thread a task.
     let asked = shop.wallet.run(async move |wallet, client| {
+        let began = client.now();
+        let place = client.timeout(PATIENCE, wallet.await_invoice_place()).await;
+        let _place = place.ok_or(WalletError::Unavailable)?;
+        let patience = PATIENCE.saturating_sub(client.now() - began);
         let agreement = async {
             if is_known {
                 return Ok(());
             }
             let agreed = agree_on(&wallet, name.clone(), offer, &unanswered);
-            client.timeout(PATIENCE, agreed).await.unwrap_or(Err(WalletError::Unavailable))
+            client.timeout(patience, agreed).await.unwrap_or(Err(WalletError::Unavailable))
         };
         // Writing to the log is no look: another copy may have settled an early payment, and not logged it yet.
         let ((), level) = try_join(agreement, level(&wallet, Some(&name)).map(Ok)).await?;

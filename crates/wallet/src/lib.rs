@@ -42,7 +42,7 @@ pub use orders::{
     Twins,
 };
 pub use payout::Cancelled;
-pub use receiving::treasury_delivery;
+pub use receiving::{InvoicePlace, treasury_delivery};
 pub use rescue::{RescueError, RescueReport, Risk, UnpaidPayout, Untold};
 pub use sweeps::{Leaving, Sweep};
 pub use thistle_books::old::OldLine;

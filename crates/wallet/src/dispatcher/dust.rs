@@ -124,6 +124,11 @@ impl Dispatcher {
         }
         let is_held_back = now < self.pace.held_back_until.get();
         let room = |most: usize| if is_held_back { 1 } else { most }.saturating_sub(running);
+        if self.log.follows_another(now) {
+            // That copy merges the same coins, and would lose its turn.
+            self.recheck_later();
+            return Ok(());
+        }
         if !is_lull || is_held_back {
             self.recheck_later();
         }

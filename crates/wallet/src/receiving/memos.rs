@@ -1,6 +1,6 @@
 //! The memos of claims, so that a question about one memo waits for no note with another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 
 use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received};
@@ -9,7 +9,7 @@ use crate::context::Result;
 
 /// By claim. A note that does not open has none.
 #[derive(Default)]
-pub(super) struct Memos(BTreeMap<Hash, Option<String>>);
+pub(super) struct Memos(HashMap<Hash, Option<String>>);
 
 impl Memos {
     pub fn learn(&mut self, id: Hash, opened: &Result<Received, NoteError>) {

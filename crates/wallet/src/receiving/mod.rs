@@ -11,34 +11,34 @@ mod dates;
 mod handover;
 mod holdings;
 mod inquiry;
+mod intake;
 mod memos;
 mod overflow;
 mod repost;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
-use std::pin::pin;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_books::{Books, Claim, Finding};
 use thistle_client::NoteId;
-use thistle_client::sync::{Notify, Permit, Semaphore};
+use thistle_client::sync::{Notify, Semaphore};
 use thistle_crypto::{Hash, Signature};
 use thistle_money::{NoteError, OneTimeKey, Received, Receiver};
 use thistle_protocol::{Recent, Time};
 
 pub(crate) use attempt::Outlook;
 pub use handover::treasury_delivery;
+pub use intake::InvoicePlace;
 
 use crate::context::{News, Notice, Result, part};
 use crate::old::Old;
 use backlog::Backlog;
 use dates::Line;
+use intake::Intake;
 use memos::Memos;
 use overflow::Overflow;
 use repost::Checks;
@@ -94,8 +94,9 @@ part! {
         /// Junk has come, and more is expected until then.
         wary_until: Cell<Time>,
         /// Claims that some task is working on, and who waits for each.
-        active: RefCell<BTreeMap<Hash, Notify>>,
+        active: RefCell<HashMap<Hash, Notify>>,
         backlog: Backlog,
+        intake: Intake,
         /// Parked claims that may be final for all we know, and since when.
         unanswered: RefCell<BTreeMap<Hash, Time>>,
         /// The last finding of each other parked claim that this run has tried.
@@ -185,16 +186,6 @@ impl Receiving {
         let awaits_seed = |(id, it): (&Hash, &Finding)| *it == Finding::Paid && may_bear(id);
         let is_open = memo.is_some() && self.answered.borrow().iter().any(awaits_seed);
         !is_open && !self.unanswered.borrow().keys().any(may_bear)
-    }
-
-    /// Waits for room to take one more note.
-    pub async fn permit(&self) -> Permit {
-        let mut permit = pin!(self.attempts.acquire());
-        if let Poll::Ready(permit) = poll_fn(|it| Poll::Ready(permit.as_mut().poll(it))).await {
-            return permit;
-        }
-        let _backlog = self.client().backlog();
-        permit.await
     }
 
     /// Gives a note from an inbox one attempt. The caller holds a permit.

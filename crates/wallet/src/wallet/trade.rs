@@ -5,11 +5,17 @@ use thistle_money::OneTimeKey;
 
 use super::Wallet;
 use crate::context::Result;
+use crate::receiving::InvoicePlace;
 
 impl Wallet {
     /// How long the list is. A crash may take back the last few items, which then come again.
     pub fn trades_made(&self) -> u64 {
         self.0.books.borrow().totals.trades
+    }
+
+    /// Waits for room to make one more invoice. The more sales wait to be credited or logged, the fewer are made at once.
+    pub async fn await_invoice_place(&self) -> InvoicePlace {
+        self.0.receiving.await_invoice_place().await
     }
 
     /// Whether the log has the incoming payment to this key.
