@@ -206,10 +206,7 @@ async fn agree_on(
 ) -> Result<(), WalletError> {
     // A watch-only wallet has no say in the log, and can only give way.
     if wallet.is_watch_only() && wallet.attachment(&name)?.is_none() {
-        match wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {}
-            Err(error) => return Err(error),
-        }
+        wallet.share_reading().await?;
     }
     if wallet.attach(name.clone(), offer)? {
         unanswered.memos().insert(name.clone());

@@ -5,6 +5,8 @@ mod addresses;
 mod attachments;
 mod bookmark;
 mod claims;
+#[cfg(test)]
+mod coin_tests;
 mod coins;
 mod dates;
 mod distrust;

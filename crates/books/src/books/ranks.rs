@@ -11,7 +11,7 @@ use thistle_money::OneTimeKey;
 pub type Rank = (u64, OneTimeKey);
 
 /// About 3 MiB.
-const MAX_RANKS: usize = 65_536;
+pub const MAX_RANKS: usize = 65_536;
 
 pub struct Ranks {
     coins: BTreeSet<Rank>,

@@ -18,6 +18,11 @@ impl Wallet {
         self.0.receiving.await_invoice_place().await
     }
 
+    /// Takes in all that [`Wallet::read_archive`] can, by a reading that begins after this call. Callers share it.
+    pub async fn share_reading(&self) -> Result<(), WalletError> {
+        self.0.watching.share_reading().await
+    }
+
     /// Whether the log has the incoming payment to this key.
     pub fn is_logged(&self, key: &OneTimeKey) -> Result<bool, WalletError> {
         self.0.read(|books| books.is_income_logged(key))

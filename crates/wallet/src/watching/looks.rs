@@ -38,6 +38,8 @@ pub(super) enum Scope {
     Keys,
     /// Income and spending of one [moment](crate::watching::moments).
     Moment,
+    /// The log alone, for what other copies have attached.
+    Archive,
 }
 
 impl Scope {
@@ -68,7 +70,7 @@ struct Series {
     callers: Cell<u64>,
     begun: Cell<u64>,
     ended: Cell<u64>,
-    /// The last that had an answer for each coin that it asked after.
+    /// The last that had all its answers, or has raised a doubt.
     answered: Cell<u64>,
     /// When the most patient caller gives up.
     deadline: Cell<Time>,
@@ -90,7 +92,7 @@ impl Series {
 }
 
 impl Watching {
-    /// Waits for the end of a look that begins after this call. False if some coin had no answer.
+    /// Waits for the end of a look that begins after this call. False if some coin or that reading had no answer.
     pub(super) async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
         let start = || {
             let (scope, series) = (scope.clone(), Rc::<Series>::default());
@@ -114,6 +116,11 @@ impl Watching {
         self.await_end(&series, number).await.is_ok() && series.answered.get() >= number
     }
 
+    pub async fn share_reading(&self) -> Result<()> {
+        let is_read = self.look_by(&Scope::Archive, self.now()).await;
+        self.read(|_| Ok(is_read))?.then_some(()).ok_or(WalletError::Unavailable)
+    }
+
     async fn await_end(&self, series: &Series, number: u64) -> Result<()> {
         self.until([series.end_of(number)], || Ok(series.ended.get() >= number)).await
     }
@@ -131,11 +138,12 @@ impl Watching {
 
     fn end_look(&self, scope: &Scope, series: &Series, is_whole: bool) {
         series.ended.update(|count| count + 1);
-        // A silent coin hides no receipt, and no search would ask after it.
-        if is_whole || *scope != Scope::Keys {
+        // A silent coin hides no receipt, and no search would ask after it. Nor is anything missed with one reading.
+        let may_fail_alone = matches!(scope, Scope::Keys | Scope::Archive);
+        if is_whole || !may_fail_alone {
             series.answered.set(series.ended.get());
         }
-        if !is_whole && *scope != Scope::Keys {
+        if !is_whole && !may_fail_alone {
             self.doubt();
         }
         series.end_of(series.ended.get()).notify_all();
@@ -190,6 +198,10 @@ impl Watching {
                 self.passes.by_look.set(Some(pass));
                 notes as u64
             }
+            Scope::Archive => match self.read_archive().await {
+                Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => 0,
+                Err(error) => return Err(error),
+            },
             Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
                 // It outlasts its callers, so that a later balance has its date.

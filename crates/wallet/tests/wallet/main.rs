@@ -28,6 +28,7 @@ mod head_starts;
 mod hints;
 mod homes;
 mod hostile;
+mod intake;
 mod junk;
 mod layout;
 mod listed_stalls;

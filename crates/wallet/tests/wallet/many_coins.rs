@@ -29,7 +29,11 @@ pub fn undated(balance: Balance) -> Balance {
     Balance { coins_checked_unix_ms: None, ..balance }
 }
 
-fn count_requests(town: &mut Town, from: &Holder, is_meant: fn(&Request) -> bool) -> Rc<Cell<u64>> {
+pub fn count_requests(
+    town: &mut Town,
+    from: &Holder,
+    is_meant: fn(&Request) -> bool,
+) -> Rc<Cell<u64>> {
     let (requests, id) = (Rc::new(Cell::new(0)), from.id);
     let count = Rc::clone(&requests);
     town.world.filter(move |it| {
@@ -39,12 +43,12 @@ fn count_requests(town: &mut Town, from: &Holder, is_meant: fn(&Request) -> bool
     requests
 }
 
-fn is_question(request: &Request) -> bool {
+pub fn is_question(request: &Request) -> bool {
     matches!(request, Request::Check(_))
 }
 
 /// Wallet 1 has a coin of 900, and so many of 1. Its view key is served.
-fn watched_shop(coins: usize) -> (Town, Holder) {
+pub fn watched_shop(coins: usize) -> (Town, Holder) {
     let mut town = Town::new(1, 7, &[(1, 900), (3, 1_000_000)]);
     let (owner, payer) = (town.create(1), town.create(3));
     shower(&mut town, &payer, &owner, coins, 1);

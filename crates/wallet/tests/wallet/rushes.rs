@@ -79,7 +79,6 @@ fn two_busy_copies_make_invoices_in_time_as_one_does() {
 }
 
 #[test]
-#[should_panic(expected = "it pays late")] // Known bug: busy-shop-pays-late
 fn a_shop_that_has_credited_a_rush_pays_about_as_soon_as_a_calm_one() {
     let open = || Shop::new(1, Duration::from_micros(300));
     let calm = open().payment_time();
