@@ -110,11 +110,15 @@ impl Dispatcher {
         }
     }
 
+    pub fn is_lull(&self) -> bool {
+        self.pool.borrow().last_payment_at.is_none_or(|it| self.since(it) >= QUIET)
+    }
+
     /// An online wallet's part. It follows each change of the coins, unless a payment is waiting.
     pub(super) fn merge_at_leisure(&self) -> Result<()> {
         let (excess, now, running) = (self.excess()?, self.now(), self.pool.borrow().merges);
         let payments = self.payments_per_second();
-        let is_lull = self.pool.borrow().last_payment_at.is_none_or(|it| self.since(it) >= QUIET);
+        let is_lull = self.is_lull();
         if excess == 0 || !self.can_sign() {
             self.pace.excess_since.take();
             return Ok(());

@@ -25,7 +25,8 @@ const LOT_COINS: usize = 32;
 const LOT_GAP: Duration = Duration::from_millis(125);
 /// The least time between the beginnings of two passes.
 const PASS_GAP: Duration = Duration::from_secs(60);
-/// No balance is complete before the first pass has ended, so that one takes larger lots, and no gaps.
+/// No balance is complete before the first pass has ended, so that one takes larger lots, and no gaps: in a lull,
+/// or once a balance waits for it.
 const HURRIED_LOT_COINS: usize = 2048;
 /// The lots of a pass that nobody waits for, while the host is behind.
 const MODEST_LOT_COINS: usize = 4;
@@ -113,9 +114,10 @@ impl Watching {
     async fn pass_over_coins(&self) -> Result<()> {
         let (client, pass, before) = (self.client(), self.begin_pass(), self.last_pass());
         let pace = || match before {
-            _ if client.is_behind() && !self.is_pass_awaited() => (MODEST_LOT_COINS, LOT_GAP),
-            Some(_) => (LOT_COINS, LOT_GAP),
-            None => (HURRIED_LOT_COINS, Duration::ZERO),
+            None if self.is_pass_awaited() => (HURRIED_LOT_COINS, Duration::ZERO),
+            _ if client.is_behind() => (MODEST_LOT_COINS, LOT_GAP),
+            None if self.dispatcher.is_lull() => (HURRIED_LOT_COINS, Duration::ZERO),
+            _ => (LOT_COINS, LOT_GAP),
         };
         self.until_answered(async || {
             self.catch_up(Interest::Money).await?;
