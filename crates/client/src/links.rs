@@ -493,7 +493,9 @@ impl Links {
             }
             if self.call(id).mailbox.is_none() {
                 self.forget(id);
-            } else if is_held {
+            } else if is_held
+                || self.call(id).mailbox.as_ref().is_some_and(|it| !it.may_repeat(now))
+            {
                 self.wait(now, id);
             } else {
                 self.send(now, id);
