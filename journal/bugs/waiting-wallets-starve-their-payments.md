@@ -1,11 +1,15 @@
 # Thousands of waiting wallets starve their own payments
 
-**Open.** **Found by** an independent tester (a model) of the limits.
+**Found by** an independent tester (a model) of the limits.
 
-**How it shows.** 3,500 of the lab's wallets shared a tenth of a core. In a burst of 150 payments a second, 2 to 5 a second ended, though the thread can do about 36. The product's programs have one wallet on a host, and recovered from a like squeeze.
+**How it showed.** 3,500 of the lab's wallets shared a tenth of a core. In a burst of 150 payments a second, 2 to 11 a second ended, though the thread can do about 36.
 
-**Cause.** Payments wait for a place, but their wallets' watches, bids and chores begin at once. The line in `crates/client/src/queues.rs` advances once for each pass over the ready tasks, and stands while those chores count as held up.
+**Cause.** Payments waited for a place, but their wallets' watches, bids and chores began at once. The line advanced once for each pass over the ready tasks, and stood while chores counted as held up.
+The host also took its own long turns and pauses for a full link. Its window of transactions then halved, and took 8 s for each doubling.
 
-**Left to try.** Hold back what no payment needs while payments queue, and begin watches in the line's order. A trial of both ended 18 to 20 a second.
+**Fix.** [One order of priority](../whoever-waits-goes-first.md). Watches begin in the payments' line, and upkeep waits for leisure. The thread has a window of its own, and pauses no longer count against the link.
 
-**Test.** None. It needs real load: the delay is the processor time of a pass over thousands of tasks, and virtual time charges nothing for running a task.
+**Tests.** `crates/wallet/tests/wallet/shared_hosts.rs` charges a host virtual time for each message, with and without pauses. An earlier form of it failed on a build that lacked only the thread's window.
+The rules are in `ranks.rs` and `load.rs` of `crates/client/tests/scripted`. Those were not run without the fix.
+
+**Cost.** On an overloaded host, a wallet that goes online waits in line for its watch, so payments *to* it are as late as those from it. Its spare inbox is watched only at leisure, or in its turn at four a second. No format changes.
