@@ -180,7 +180,9 @@ impl Client {
             let start = self.now();
             if let Some(reply) = self.timeout(self.patience, &mut reply).await {
                 return Ok(reply);
-            } else if self.links().held_until(call.id, self.quorum().witnesses()) <= Some(start) {
+            } else if self.links().held_until(self.now(), call.id, self.quorum().witnesses())
+                <= Some(start)
+            {
                 break;
             }
         }

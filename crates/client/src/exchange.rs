@@ -384,7 +384,7 @@ impl Exchange {
             && self.client.stalls().contains(&self.address);
         // Its patience begins when its request has got through. Liars alone cannot put that off.
         let witnesses = self.client.quorum().witnesses();
-        let held = |it: &Member| self.client.links().held_until(it.call.id, witnesses);
+        let held = |it: &Member| self.client.links().held_until(now, it.call.id, witnesses);
         let mut held = Vec::from_iter(self.members.iter().filter_map(held));
         held.sort_unstable();
         if let Some(until) = held.into_iter().nth_back(witnesses - 1) {

@@ -113,7 +113,7 @@ impl Client {
 
     /// Waits until the host is not [behind](Self::is_behind). It is for the first step of upkeep.
     ///
-    /// Four a second go on even if it stays behind, in the order of their calls. Dropping the future costs nothing,
+    /// Four a second go on even if it stays behind, or fewer in a gateway's line, in the order of their calls. Dropping the future costs nothing,
     /// so a caller should stop waiting when somebody comes to need its work.
     pub async fn await_leisure(&self) {
         let line = &self.shared.line;
@@ -196,7 +196,8 @@ impl Client {
         let (line, mut last) = (&self.shared.line, self.now());
         while !line.upkeep.borrow().is_empty() {
             self.sleep(if self.is_behind() { LOOK_PERIOD * 5 } else { LEISURE_GAP }).await;
-            if !self.is_behind() || self.now() - last >= STARVED_GAP {
+            let gap = STARVED_GAP.max(self.links().marks.upkeep_gap(self.now()));
+            if !self.is_behind() || self.now() - last >= gap {
                 let mut upkeep = line.upkeep.borrow_mut();
                 while upkeep.pop_front().is_some_and(|turn| turn.send(()).is_err()) {}
                 last = self.now();

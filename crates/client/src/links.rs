@@ -249,13 +249,16 @@ impl Links {
 
     /// Until when a slow link, and not its node, may have kept the call from being answered. That is
     /// believed only while so many `witnesses` are getting on.
-    pub fn held_until(&self, id: u64, witnesses: usize) -> Option<Time> {
+    pub fn held_until(&self, now: Time, id: u64, witnesses: usize) -> Option<Time> {
         let (call, moved_at) = (self.calls.get(&id)?, self.getting_on.of_as_many_as(witnesses));
+        let is_waiting = call.held_since.is_some() || self.is_at_gateway(call);
+        // A repeat counts for nothing, or work for a silent group would never end.
+        if is_waiting && call.sends == 1 && self.marks.is_in_line(now) {
+            // If it gave up, the work would be begun anew at the end of the line.
+            return Some(now);
+        }
         let unsent_since = call.held_since.filter(|_| call.counted.is_none());
-        let queued_since = call.counted.filter(|_| self.is_at_gateway(call)).map(|it| it.since);
-        let wait = (unsent_since.map(|since| (since, self.moved_at)))
-            .or(queued_since.filter(|_| call.sends == 1).map(|since| (since, since + EXCUSED_WAIT)))
-            .or(call.first_wait);
+        let wait = unsent_since.map(|since| (since, self.moved_at)).or(call.first_wait);
         let excuse = |(since, until): (Time, Time)| {
             until.min(moved_at.unwrap_or(since).max(since) + EXCUSED_WAIT)
         };
@@ -308,7 +311,8 @@ impl Links {
 
     /// Whether a gateway takes less than this host has to send at `rank`. Unlike a late answer, that is never the nodes' doing.
     pub fn is_gateway_full(&self, now: Time, rank: Rank) -> bool {
-        self.room_bytes.is_some() && (self.held.wait(now, rank) > SLOW || self.marks.is_slow(now))
+        self.room_bytes.is_some()
+            && (self.held.wait(now, rank) > SLOW || self.marks.line(now) > SLOW)
     }
 
     /// Whether the call is yet to meet its first silence, and has had to wait for a gateway or is doing so.

@@ -13,6 +13,11 @@ use thistle_protocol::pace::{LONGEST_TIMEOUT, SLOW};
 const JITTER: Duration = Duration::from_millis(20);
 /// So much may join a slow queue: two of a connection's turns. The rest waits in the host, in its order of priority.
 const QUEUED_BYTES: usize = 16 * 1024;
+/// A line is taken to stand for so many times its wait, up to the time between an idle wallet's requests.
+const WAITS_REMEMBERED: u32 = 4;
+const LONGEST_MEMORY: Duration = Duration::from_secs(30);
+/// A gateway that says for longer than this that a message is in line may lie.
+const LONGEST_LINE: Duration = Duration::from_secs(120);
 
 struct Sent {
     at: Time,
@@ -32,8 +37,10 @@ pub(crate) struct Marks {
     /// The last messages, oldest first.
     waiting: VecDeque<Sent>,
     waiting_bytes: usize,
-    /// Until when a mark that came late stands for the gateway's load.
-    slow_until: Time,
+    /// How long the last mark was in line, and until when that stands for the gateway's load.
+    last_wait: (Duration, Time),
+    /// Since then the gateway has said that more is in line.
+    is_told: bool,
 }
 
 impl Marks {
@@ -73,7 +80,8 @@ impl Marks {
     /// or `None` if the gateway only says that messages are still in line.
     pub fn pass(&mut self, now: Time, mark: u64) -> Option<Vec<(u64, u64, Time)>> {
         let (passed, mark) = (self.passed(), mark.min(self.marked?));
-        if self.returned >= Some(mark) {
+        self.is_told = self.returned >= Some(mark);
+        if self.is_told {
             return None;
         }
         self.returned = Some(mark);
@@ -89,7 +97,9 @@ impl Marks {
             if took > quickest + JITTER {
                 delayed.extend(sent.call.map(|call| (number, call, sent.at)));
             }
-            self.slow_until = if took > quickest + SLOW { now + LONGEST_TIMEOUT } else { now };
+            let wait = took - quickest;
+            let memory = (wait * WAITS_REMEMBERED).clamp(LONGEST_TIMEOUT, LONGEST_MEMORY);
+            self.last_wait = (wait, now + memory);
         }
         self.quickest = Some(quickest);
         Some(delayed)
@@ -105,9 +115,20 @@ impl Marks {
         self.wait(now) > JITTER
     }
 
-    /// Whether that queue is long, or has just been.
-    pub fn is_slow(&self, now: Time) -> bool {
-        self.wait(now) > SLOW || now < self.slow_until
+    /// Whether the gateway has said so, and may still be believed.
+    pub fn is_in_line(&self, now: Time) -> bool {
+        self.is_told && self.is_queued(now) && self.wait(now) < LONGEST_LINE
+    }
+
+    /// How long that queue is, or has just been.
+    pub fn line(&self, now: Time) -> Duration {
+        let (wait, until) = self.last_wait;
+        self.wait(now).max(if now < until { wait } else { Duration::ZERO })
+    }
+
+    /// How far apart upkeep may begin. Thousands of hosts may share the line, and each must leave most of it to what is awaited.
+    pub fn upkeep_gap(&self, now: Time) -> Duration {
+        (self.line(now) * WAITS_REMEMBERED).min(LONGEST_LINE)
     }
 
     pub fn has_room(&self, now: Time) -> bool {

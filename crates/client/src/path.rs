@@ -124,7 +124,9 @@ impl Client {
             let since = |nodes| self.links().getting_on.of_as_many_as(nodes);
             let is_witnessed =
                 since(self.quorum().witnesses()).is_some_and(|it| start - it < WITNESSED_FOR);
-            if outcome.is_some() || since(1) <= Some(start) || !is_witnessed || self.now() >= end {
+            let is_carried =
+                since(1) > Some(start) && is_witnessed || self.links().marks.is_in_line(self.now());
+            if outcome.is_some() || !is_carried || self.now() >= end {
                 return outcome;
             }
         }

@@ -364,3 +364,19 @@ fn a_wallet_that_waits_in_one_gateways_line_tries_another() {
     queue.wait = Duration::from_secs(8);
     assert!(queue.ask(&mut rig).1 > 0);
 }
+
+#[test]
+fn a_call_outlasts_its_patience_in_a_gateways_line_but_not_for_ever() {
+    for (has_marks, wait_s, is_answered) in
+        [(true, 50, true), (false, 50, false), (true, 900, false)]
+    {
+        let mut rig = Rig::new(None, &[WORKS], 0);
+        let mut queue = Queue::new(&mut rig, has_marks);
+        queue.wait = Duration::from_secs(wait_s);
+        let client = rig.host.client();
+        let mut call =
+            client.clone().spawn(async move { client.call(peer(0), Request::Payout).await });
+        (0..15_000).for_each(|_| queue.step(&mut rig));
+        assert_eq!(call.try_take().map(|reply| reply.is_ok()), Some(is_answered), "{wait_s} s");
+    }
+}

@@ -13,7 +13,8 @@ impl Dispatcher {
         self.heed_stalls()?;
         self.check_old_coins_soon()?;
         let coins = self.read(|books| Ok(books.usable_coins()))?;
-        if coins > 0 && self.stays() && self.pool.borrow().bid == Bid::NotYet {
+        let may_bid = coins > 0 && self.stays() && self.pool.borrow().bid == Bid::NotYet;
+        if may_bid && !self.client().is_behind() {
             self.lead_early();
         }
         self.merge_at_leisure()

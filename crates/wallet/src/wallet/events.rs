@@ -118,7 +118,9 @@ impl Above for Parts {
             Notice::CaughtUp => self.transfers.finish_transfers(),
             Notice::Read(began, length) => self.watching.see_log(began, length),
             Notice::Reopening => self.watching.on_reopening(),
-            Notice::Hinted if self.stays() => self.dispatcher.lead_early(),
+            Notice::Hinted if self.stays() && !self.client().is_behind() => {
+                self.dispatcher.lead_early()
+            }
             Notice::Hinted => {}
             Notice::Paid => self.dispatcher.on_paid(),
             Notice::Answered => self.watching.freshness().count_answer(),
