@@ -21,7 +21,7 @@ use crate::destinations::Destinations;
 use crate::door::Visitor;
 use crate::limits::{
     CONNECTION_QUEUE_BYTES, LONGEST_PATIENT_WAIT, LONGEST_SILENCE, LONGEST_WAIT, MARK_COST_BYTES,
-    MESSAGE_COST_BYTES, TELL_AFTER, TURN_BYTES,
+    MESSAGE_COST_BYTES, PUSHED_AFTER, PUSHED_BYTES_PER_S, TELL_AFTER, TURN_BYTES,
 };
 
 /// Asked of the kernel for what a wallet has sent and the gateway has not read. A flood waits at its sender.
@@ -61,6 +61,7 @@ pub(crate) enum Rest {
 pub(crate) struct Connection {
     pub subnet: Subnet,
     pub bytes: Bucket,
+    pushes: Bucket,
     /// When it last had something for a member.
     used_at: Instant,
     /// Since when it has been in line for a turn to forward.
@@ -117,6 +118,7 @@ impl Connection {
         Ok(Self {
             subnet,
             bytes,
+            pushes: Bucket::new(now, PUSHED_BYTES_PER_S, PUSHED_BYTES_PER_S),
             used_at: now,
             in_line_since: None,
             queued_bytes: 0,
@@ -214,10 +216,12 @@ impl Connection {
         now: Instant,
         allowed: &Destinations,
         room_bytes: usize,
+        is_gateway_full: bool,
         status: &mut Status,
     ) -> (usize, Rest) {
         let (mut buffer, mut cost) = ([0; DATAGRAM_BYTES + 1], 0);
         let most_bytes = CONNECTION_QUEUE_BYTES.min(self.queued_bytes + room_bytes);
+        let is_rationed = is_gateway_full && self.is_patient() && now - self.used_at > PUSHED_AFTER;
         for _ in 0..REPLIES_PER_TURN {
             let Ok((length, from)) = self.udp.recv_from(&mut buffer) else {
                 return (cost, Rest::Nothing);
@@ -229,7 +233,10 @@ impl Connection {
             }
             cost += length + MESSAGE_COST_BYTES;
             let queued_bytes = self.queued_bytes + length + MESSAGE_COST_BYTES;
-            if (1..=DATAGRAM_BYTES).contains(&length) && queued_bytes <= most_bytes {
+            let has_room =
+                queued_bytes <= most_bytes && !(is_rationed && self.pushes.is_spent(now));
+            if (1..=DATAGRAM_BYTES).contains(&length) && has_room {
+                self.pushes.charge(now, if is_rationed { length } else { 0 });
                 self.queued_bytes = queued_bytes;
                 self.replies.push_back((now, from, buffer[..length].to_vec()));
             } else {

@@ -31,6 +31,11 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(250);
 pub const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(15);
 /// It hears within a second after this that it is still in line, or it would soon dial again.
 pub const TELL_AFTER: Duration = Duration::from_millis(1500);
+/// What comes for a wallet this long after its last request is taken for a push.
+pub const PUSHED_AFTER: Duration = Duration::from_secs(3);
+/// Every member pushes each note, and those copies alone can fill a gateway. So a full one passes on this much of a
+/// patient wallet's pushes in a second: two notes. The wallet finds any other when it renews its watch.
+pub const PUSHED_BYTES_PER_S: u64 = 2048;
 /// The replies that wait for one wallet: a group's largest.
 pub const CONNECTION_QUEUE_BYTES: usize = 1 << 20;
 /// Those that wait for all. A subnet may hold only as much as is left free.

@@ -70,6 +70,8 @@ pub(crate) struct Relay {
     /// Connections that have more to forward than they may.
     resting: BTreeSet<Id>,
     pause_ends: Option<Instant>,
+    /// When the whole gateway last had to wait for its allowance.
+    spent_at: Option<Instant>,
 }
 
 impl Relay {
@@ -91,6 +93,7 @@ impl Relay {
             delivered_bytes: 0,
             resting: BTreeSet::new(),
             pause_ends: None,
+            spent_at: None,
         }
     }
 
@@ -219,6 +222,7 @@ impl Relay {
             }
         }
         if self.bytes.is_spent(now) {
+            self.spent_at = Some(now);
             self.pause(now);
         }
     }
@@ -282,8 +286,9 @@ impl Relay {
         let Some((subnet, id)) = self.to_collect.next_subnet().zip(self.to_collect.pop()) else {
             return;
         };
+        let is_full = self.spent_at.is_some_and(|time| now - time < LONGEST_WAIT);
         let (cost, more) = self.turn(now, id, |connection, allowed, room, status| {
-            connection.collect(now, allowed, room, status)
+            connection.collect(now, allowed, room, is_full, status)
         });
         self.charge(now, subnet, id, cost);
         self.to_deliver.push(subnet, id);

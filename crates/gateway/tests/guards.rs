@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
-use thistle_gateway::limits::{HANDSHAKE_BYTES, HANDSHAKES, SUBNET_CONNECTIONS};
+use thistle_gateway::limits::{HANDSHAKE_BYTES, HANDSHAKES, PUSHED_AFTER, SUBNET_CONNECTIONS};
 use thistle_gateway::{Gateway, Settings, Status};
 use thistle_protocol::Network;
 use thistle_tunnel::{DATAGRAM_BYTES, Frame, Welcome};
@@ -336,6 +336,33 @@ fn an_overloaded_gateway_keeps_what_patient_wallets_send_and_get_and_still_serve
     wallets.iter_mut().for_each(|it| (0..2).for_each(|_| it.expect(rig.address, &[1; 1000])));
     let status = rig.status();
     assert_eq!((status.forwarded_bytes / 1000, status.dropped_datagrams), (600, 0));
+}
+
+#[test]
+fn a_full_gateway_passes_on_few_copies_of_a_push_and_one_with_room_all() {
+    let rig = Rig::new(|settings| settings.max_mbit_per_s = 1.try_into().unwrap());
+    let (_sink, sink) = socket();
+    rig.gateway.set_members(HERE, vec![rig.address, sink]);
+    let mut wallet = rig.wallet(1, None).unwrap();
+    wallet.mark(0);
+    wallet.await_mark(0);
+    let port = rig.round_trip(&mut wallet);
+    let push = || (0..7).for_each(|_| drop(rig.member.send_to(&[1; 1100], port)));
+    std::thread::sleep(PUSHED_AFTER);
+    push();
+    (0..7).for_each(|_| wallet.expect(rig.address, &[1; 1100]));
+
+    let mut others = Vec::from_iter((2..100).map(|host| rig.wallet(host, None).unwrap()));
+    for other in &mut others {
+        other.mark(0);
+        other.await_mark(0);
+    }
+    // Half a minute's worth.
+    others.iter_mut().for_each(|other| (0..40).for_each(|_| other.send(sink, &[0; 1000])));
+    rig.wait_until(|status| status.forwarded_bytes > 100_000);
+    push();
+    wallet.expect(rig.address, &[1; 1100]);
+    rig.wait_until(|status| status.dropped_datagrams > 0);
 }
 
 #[test]
