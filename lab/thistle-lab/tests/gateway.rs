@@ -22,3 +22,12 @@ fn every_wallet_that_a_gateway_holds_is_paid() {
 fn a_full_gateway_at_its_default_rate_gets_a_payment_to_each_wallet_in_two_minutes() {
     assert_eq!(report("--payments 20")["wallets_paid"], 5000, "some still wait");
 }
+
+#[test]
+#[ignore = "it takes five minutes"]
+#[should_panic(expected = "payments still wait")] // Known bug: upkeep-fills-a-gateway-after-a-rush
+fn a_gateway_carries_payments_again_soon_after_a_minute_of_overload() {
+    let report = report("--wallets 1250 --mbit-per-s 8 --payments 10 --rush-per-s 80");
+    assert_eq!(report["wallets_paid"], 1250);
+    assert!(!report["rush"]["after"].is_null(), "payments still wait: {report}");
+}

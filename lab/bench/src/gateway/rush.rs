@@ -27,8 +27,8 @@ pub struct Rush {
     pub cleared_after_s: f64,
     /// Payments that were not seen by then.
     pub unseen: usize,
-    /// Payments through the gateway, from 10 s later.
-    pub after: Ways,
+    /// Payments through the gateway, from 10 s later, unless one took over a minute.
+    pub after: Option<Ways>,
 }
 
 pub(super) fn run(
@@ -52,6 +52,6 @@ pub(super) fn run(
         seen_per_s: rounded(seen as f64 / took.as_secs_f64()),
         cleared_after_s: rounded(cleared_after.as_secs_f64()),
         unseen,
-        after: time_ways()?,
+        after: time_ways().inspect_err(|error| eprintln!("after the rush: {error:#}")).ok(),
     })
 }
