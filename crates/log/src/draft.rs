@@ -1,6 +1,7 @@
 //! The log as a leader extends it: which items go into which page, and what each head holds.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use futures_channel::oneshot;
 use futures_util::future::try_join_all;
@@ -38,8 +39,8 @@ pub(crate) struct Draft {
     cuts: VecDeque<Cut>,
     uncut_bytes: usize,
     cut_bytes: usize,
-    /// The end of the last item that a caller waits for.
-    awaited: u64,
+    /// From the first item that a caller waits for to the last.
+    awaited: Range<u64>,
     /// The end of the last head. No later one may be shorter.
     shown: u64,
     /// Heads are appended to.
@@ -65,7 +66,7 @@ impl Draft {
             cuts: VecDeque::new(),
             uncut_bytes,
             cut_bytes: 0,
-            awaited: 0,
+            awaited: 0..0,
             shown,
             appends: false,
         }
@@ -91,7 +92,8 @@ impl Draft {
         self.uncut_bytes += item.encoded_bytes();
         self.items.push_back(item);
         if is_awaited {
-            self.awaited = self.end();
+            let first = if self.has_awaited() { self.awaited.start } else { self.end() - 1 };
+            self.awaited = first..self.end();
         }
     }
 
@@ -148,8 +150,21 @@ impl Draft {
     pub fn reach(&self) -> u64 {
         let most = if self.appends { MAX_APPENDED_TAIL_BYTES } else { MAX_TAIL_BYTES };
         let fitting = self.start.entries + within(self.items.iter(), most).count() as u64;
-        let wanted = [self.end(), self.awaited].into_iter().find(|end| *end <= fitting);
+        let wanted = [self.end(), self.awaited.end].into_iter().find(|end| *end <= fitting);
         wanted.unwrap_or(0).max(self.shown).max(self.start.entries)
+    }
+
+    pub fn has_awaited_to_show(&self) -> bool {
+        self.awaited.end > self.shown
+    }
+
+    pub fn has_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// Whether the next head would have none of those, for want of a page.
+    pub fn withholds_all_awaited(&self) -> bool {
+        self.has_awaited() && self.reach() <= self.awaited.start
     }
 
     pub fn has_more_to_show(&self) -> bool {

@@ -20,7 +20,7 @@ use crate::format::{Head, Mark, Page, Stage};
 use crate::keys::{Keys, PLACES, Place, QUORUM};
 use crate::run::alarm;
 use crate::text::Text;
-use crate::turns::Bid;
+use crate::turns::{Bid, Pace};
 
 /// Why a turn ends.
 #[derive(Clone, Debug)]
@@ -55,6 +55,16 @@ pub(crate) struct Sent {
     pub is_hasty: bool,
 }
 
+/// Which homes a head goes to at once.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reach {
+    Quorum,
+    /// The spare too, whose answer nobody needs, since more heads follow.
+    Glance,
+    /// The spare too, which needs no backup if it answers.
+    All,
+}
+
 type Answers<T> = Vec<(usize, T)>;
 
 pub(crate) struct Homes {
@@ -66,6 +76,9 @@ pub(crate) struct Homes {
     /// The two that last answered come first.
     order: Cell<Option<[usize; PLACES]>>,
     round_trip: Cell<RoundTrip>,
+    quickest: Cell<Option<Duration>>,
+    /// What the slower home of the last quorum took.
+    usual_wait: Cell<Duration>,
     may_abridge: bool,
     /// The last text that any home has shown or taken. Answers leave it out.
     latest: RefCell<Text>,
@@ -78,7 +91,7 @@ pub(crate) struct Homes {
     newest: RefCell<Option<Sent>>,
     /// The newest that a quorum has accepted.
     decided: RefCell<Option<Sent>>,
-    /// When the first head left that has not been sent to all three.
+    /// When the first head left that the spare may lack.
     pub unshown_since: Cell<Option<Time>>,
     /// Each [`Haste`](crate::Haste) is a clone, as is the log's own.
     haste: Weak<()>,
@@ -103,6 +116,8 @@ impl Homes {
             start,
             order,
             round_trip,
+            quickest: Cell::new(None),
+            usual_wait: Cell::default(),
             may_abridge,
             latest,
             held,
@@ -145,9 +160,12 @@ impl Homes {
         self.round_trip.get().timeout(0)
     }
 
-    /// The same, but endless until a quorum has answered.
-    pub fn proven_timeout(&self) -> Duration {
-        self.order.get().map_or(Duration::MAX, |_| self.timeout())
+    pub fn pace(&self) -> Pace {
+        Pace {
+            quickest: self.quickest.get().unwrap_or_default(),
+            usual: self.round_trip.get().mean().unwrap_or_default(),
+            timeout: self.order.get().map_or(Duration::MAX, |_| self.timeout()),
+        }
     }
 
     /// Gets a quorum's promise, and gives the head that must be extended, and whether a quorum had voted for it.
@@ -192,23 +210,41 @@ impl Homes {
         Ok((text, choosers(answers) >= QUORUM))
     }
 
-    /// Has a quorum accept `head`.
+    /// Has a quorum accept `head`. What it gives sees the last write of [`Reach::All`] to its end.
     pub async fn accept(
         &self,
         client: &Client,
         ballot: Ballot,
         head: &Text,
-        is_for_all: bool,
-    ) -> Result<(), Stop> {
+        reach: Reach,
+    ) -> Result<impl Future<Output = ()> + use<'_>, Stop> {
+        let is_for_all = reach != Reach::Quorum;
         let (spare, is_hasty) = (self.order(client)[QUORUM], self.haste.strong_count() > 1);
         let sent = Sent { ballot, text: head.clone(), spare, is_hasty };
-        self.unshown_since.update(|it| it.or(Some(client.now())).filter(|_| !is_for_all));
+        self.unshown_since
+            .update(|it| it.or(Some(client.now())).filter(|_| reach != Reach::Glance));
         keep_newer(&self.newest, &sent);
         self.sent.notify_all();
-        let ask = |home| self.write(client, home, ballot, head);
-        self.gather(client, is_for_all, ask, |_| true).await?;
+        if reach == Reach::All {
+            self.guess_held(spare);
+        }
+        let (own, head) = (client.clone(), head.clone());
+        let ask = move |home| {
+            let (client, head) = (own.clone(), head.clone());
+            async move { self.write(&client, home, ballot, &head).await }
+        };
+        let (_, mut rest) = self.gather_with_rest(client, is_for_all, ask, |_| true).await?;
         keep_newer(&self.decided, &sent);
-        Ok(())
+        if reach != Reach::All {
+            rest.clear();
+        }
+        let (client, patience) = (client.clone(), self.timeout());
+        Ok(async move { _ = client.timeout(patience, rest.next()).await })
+    }
+
+    /// Whether no head waits for one, and the next would not get one at once.
+    pub fn needs_no_backup(&self) -> bool {
+        self.unshown_since.get().is_none() && self.haste.strong_count() == 1
     }
 
     pub fn newest(&self) -> Option<Sent> {
@@ -227,12 +263,16 @@ impl Homes {
 
     /// Repeats a proposal to one home, and gives the bid for which that refuses it.
     pub async fn show(&self, client: &Client, home: usize, sent: &Sent) -> Option<Bid> {
-        if self.held.borrow()[home] == Text::default() {
-            // A wrong guess costs a round trip, which no entry waits for.
-            self.held.borrow_mut()[home] = self.adopted.borrow().clone();
-        }
+        self.guess_held(home);
         let Outbid(rival) = self.write(client, home, sent.ballot, &sent.text).await.ok()?.err()?;
         Some(Bid::of(rival))
+    }
+
+    /// A wrong guess costs the spare a round trip, which no entry needs to wait for.
+    fn guess_held(&self, spare: usize) {
+        if self.held.borrow()[spare] == Text::default() {
+            self.held.borrow_mut()[spare] = self.adopted.borrow().clone();
+        }
     }
 
     /// The same for a head that was signed elsewhere, for each home.
@@ -352,9 +392,6 @@ impl Homes {
         written
     }
 
-    /// The answers of two homes or more. The third is asked when one of the others is late, and when
-    /// their answers are not `is_clear`: then it gets one timeout. A run's first request has no times to go by,
-    /// so there late means well after the other.
     async fn gather<T, F>(
         &self,
         client: &Client,
@@ -365,31 +402,49 @@ impl Homes {
     where
         F: Future<Output = Result<Result<T, Outbid>, thistle_client::Error>>,
     {
+        Ok(self.gather_with_rest(client, is_for_all, ask, is_clear).await?.0)
+    }
+
+    /// The answers of two homes or more, and the request that may be left. The third is asked when one of the others is late, and when
+    /// their answers are not `is_clear`: then it gets one timeout. Late means well after the other, and after the time that
+    /// the last quorum took. A timeout is three round trips until it has many samples.
+    async fn gather_with_rest<T, F, A: Fn(usize) -> F, C: Fn(&Answers<T>) -> bool>(
+        &self,
+        client: &Client,
+        is_for_all: bool,
+        ask: A,
+        is_clear: C,
+    ) -> Result<(Answers<T>, FuturesUnordered<impl Future + use<T, F, A, C>>), Stop>
+    where
+        F: Future<Output = Result<Result<T, Outbid>, thistle_client::Error>>,
+    {
         let timed = |home| {
-            let (started, answer) = (client.now(), ask(home));
+            let (client, started, answer) = (client.clone(), client.now(), ask(home));
             async move { (home, answer.await, client.now() - started) }
         };
         let [first, second, third] = self.order(client);
-        let (started, is_untried) = (client.now(), self.order.get().is_none());
+        let (started, usual_end) = (client.now(), client.now() + self.usual_wait.get());
         let mut asked = FuturesUnordered::from_iter([first, second].map(timed));
         let (mut spare, mut answers, mut failures) = (Some(third), Vec::new(), 0);
         if is_for_all {
             asked.extend(spare.take().map(timed));
         }
-        let mut due = client.now() + self.timeout();
+        let (mut due, mut answers_took) = (client.now() + self.timeout(), Duration::ZERO);
         while !asked.is_empty() {
             let has_timer = spare.is_some() || answers.len() >= QUORUM;
             match select(asked.next(), alarm(client, has_timer.then_some(due))).await {
                 Either::Left((Some((home, Ok(answer), took)), _)) => {
                     answers.push((home, answer.map_err(|Outbid(it)| Stop::Outbid(Bid::of(it)))?));
                     self.time(took);
+                    answers_took = answers_took.max(took);
                     self.prefer(&answers);
                     if answers.len() < QUORUM {
-                        if is_untried {
-                            due = due.min(straggler_due(started, client.now()));
-                        }
+                        due = due.min(straggler_due(started, client.now().max(usual_end)));
                         continue;
-                    } else if is_clear(&answers) {
+                    } else if answers.len() == QUORUM {
+                        self.usual_wait.set(answers_took);
+                    }
+                    if is_clear(&answers) {
                         break;
                     }
                     due = client.now() + self.timeout();
@@ -401,7 +456,7 @@ impl Homes {
             }
             asked.extend(spare.take().map(timed));
         }
-        if answers.len() >= QUORUM { Ok(answers) } else { Err(Error::Unavailable.into()) }
+        if answers.len() >= QUORUM { Ok((answers, asked)) } else { Err(Error::Unavailable.into()) }
     }
 
     /// Until two have answered, all copies choose alike, so that a reader asks those that the leader wrote to.
@@ -416,6 +471,7 @@ impl Homes {
     fn time(&self, took: Duration) {
         let mut round_trip = self.round_trip.get();
         round_trip.record(took);
+        self.quickest.update(|it| Some(it.map_or(took, |it| it.min(took))));
         self.round_trip.set(round_trip);
     }
 

@@ -21,7 +21,7 @@ use crate::{Error, Halted, Reading};
 /// How often a copy that waits looks at its clock.
 const CLOCK_GAP: Duration = Duration::from_millis(25);
 /// And how often at the log.
-const POLL_GAP: Duration = Duration::from_millis(100);
+pub(crate) const POLL_GAP: Duration = Duration::from_millis(100);
 /// A copy that has only upkeep leaves the turn to another, until its oldest entry has been that for this long.
 pub(crate) const DEFERRAL: Duration = Duration::from_secs(2);
 const DEFERRING_POLL_GAP: Duration = Duration::from_millis(400);
@@ -75,19 +75,15 @@ impl Run<'_> {
             if !is_wanted {
                 self.turns.borrow_mut().stop_waiting();
             } else if !is_behind {
-                let timeout = self.homes.proven_timeout();
                 bid = self.turns.borrow_mut().bid(
                     client.now(),
-                    timeout,
+                    self.homes.pace(),
                     has_work,
                     client.random_u64(),
                 );
             }
             let gap = if is_wanted { Some(POLL_GAP) } else { defers.then_some(DEFERRING_POLL_GAP) };
-            let gap = gap.filter(|_| bid.is_none());
-            if self.poll_gap.replace(gap) != gap {
-                shared.changed.notify_all();
-            }
+            self.poll_at(gap.filter(|_| bid.is_none()));
             match bid {
                 Some(bid) => return bid,
                 None if gap.is_some() => {

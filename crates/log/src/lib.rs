@@ -70,6 +70,11 @@ pub trait Owner {
         false
     }
 
+    /// Whether an awaited entry is seldom followed by another within a second.
+    fn writes_seldom(&self) -> bool {
+        false
+    }
+
     /// The key under which the log goes on, if the entry names one. Only the first such entry moves it, and no later
     /// one under the old key is ever folded.
     fn moves_to(&self, _entry: &[u8]) -> Option<PublicKey> {

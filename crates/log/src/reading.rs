@@ -1,6 +1,7 @@
 //! Readings: for callers, and to follow the log while the copy waits for a turn.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -14,7 +15,7 @@ use crate::{Error, Reading};
 /// A caller cannot share a reading that has begun. Beyond this many, callers gather for the next.
 const READINGS_AT_ONCE: usize = 4;
 /// The peeks of a copy that waits overlap, since on stale news it would bid out of turn.
-const POLLS_AT_ONCE: usize = 3;
+const POLLS_AT_ONCE: usize = 6;
 
 impl Run<'_> {
     pub async fn keep_reading(&self) -> Error {
@@ -26,6 +27,8 @@ impl Run<'_> {
                 readings.push(Either::Left(self.serve(self.shared.reads.take())));
             }
             let gap = self.poll_gap.get().filter(|_| polls.get() < POLLS_AT_ONCE);
+            // A far copy spreads them over its round trip.
+            let gap = gap.map(|it| it.max(self.homes.pace().usual / (POLLS_AT_ONCE as u32 - 1)));
             let due = gap.map(|gap| polled_at.map_or(Time(0), |it| it + gap));
             if due.is_some_and(|due| due <= client.now()) {
                 polled_at = Some(client.now());
@@ -41,6 +44,13 @@ impl Run<'_> {
             {
                 return error;
             }
+        }
+    }
+
+    /// Has the copy look at the log this often, or only for callers.
+    pub fn poll_at(&self, gap: Option<Duration>) {
+        if self.poll_gap.replace(gap) != gap {
+            self.shared.changed.notify_all();
         }
     }
 

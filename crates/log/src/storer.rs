@@ -42,7 +42,7 @@ impl Storer {
         let mut patience = FIRST_PATIENCE;
         loop {
             let room = self.0.enter(borsh::object_length(&value).unwrap_or(MAX_PAGE_BYTES)).await;
-            let (name, places, plain) = draw(&client, keys, &value);
+            let (name, places, plain) = draw(&client, keys, &value).await;
             if put(&client.with_patience(patience), keys, places, plain.into(), room)
                 .await
                 .is_some()
@@ -55,7 +55,7 @@ impl Storer {
     }
 }
 
-fn draw(
+async fn draw(
     client: &Client,
     keys: &Keys,
     value: impl BorshSerialize,
@@ -63,8 +63,13 @@ fn draw(
     let (stalls, mut draws) = (client.stalls(), 1);
     loop {
         let plain = format::encode(&(&value, client.random_u64()));
-        let name = keys.name(&plain);
-        let places = keys.page_places(&name);
+        let (secret, owner) = (keys.secret, keys.owner);
+        let place = move || {
+            let keys = Keys { secret, owner, signer: None };
+            let name = keys.name(&plain);
+            (name, keys.page_places(&name), plain)
+        };
+        let (name, places, plain) = client.compute(place).await;
         if draws == SALT_DRAWS || !places.iter().any(|place| stalls.contains(&place.address())) {
             return (name, places, plain);
         }

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use futures_util::stream::{FuturesOrdered, StreamExt};
+use futures_util::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use thistle_client::{Ballot, yield_now};
 use thistle_protocol::Time;
 
 use crate::catch_up::Open;
 use crate::draft::Draft;
 use crate::format::{Entry, Head, Link, Stage};
-use crate::homes::Stop;
+use crate::homes::{Reach, Stop};
+use crate::leading::POLL_GAP;
 use crate::log::Callers;
 use crate::pending::{Appending, Kind, Priority, Verdict};
 use crate::run::{Run, alarm};
@@ -49,7 +50,8 @@ const LAST_STEP: u32 = 1 << 31;
 
 /// A head that is under way.
 struct Flight<'a> {
-    accepted: LocalBoxFuture<'a, Result<(), Stop>>,
+    /// It gives the write that the quorum did not need.
+    accepted: LocalBoxFuture<'a, Result<LocalBoxFuture<'a, ()>, Stop>>,
     sent_at: Time,
     end: u64,
     bytes: usize,
@@ -83,6 +85,7 @@ pub(crate) struct Term<'a> {
     /// The entries with checks that no head has had, each with its number and the time of its verdict.
     unsent: VecDeque<(u64, Time, Appending)>,
     flights: VecDeque<Flight<'a>>,
+    late_writes: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     pages: FuturesOrdered<LocalBoxFuture<'a, Link>>,
     resting: Option<LocalBoxFuture<'a, ()>>,
     head_due: Time,
@@ -90,6 +93,8 @@ pub(crate) struct Term<'a> {
     third_home_due: Time,
     rest_due: Time,
     finish_due: Option<Time>,
+    /// Those who waited for this turn have until then to append.
+    drafts_until: Option<Time>,
 }
 
 impl<'a> Term<'a> {
@@ -115,6 +120,7 @@ impl<'a> Term<'a> {
             open,
             unsent: VecDeque::new(),
             flights: VecDeque::new(),
+            late_writes: FuturesUnordered::new(),
             pages: FuturesOrdered::new(),
             resting: None,
             head_due: Time(0),
@@ -122,6 +128,7 @@ impl<'a> Term<'a> {
             third_home_due: now + THIRD_HOME_GAP,
             rest_due: now + REST_AFTER,
             finish_due: None,
+            drafts_until: None,
         }
     }
 
@@ -139,6 +146,9 @@ impl<'a> Term<'a> {
         self.knows_adopted &= client.now() < self.rest_due && !shared.finishes.any();
         shared.is_leading.set(!self.is_behind() && !is_overdue);
         if shared.is_leading.get() {
+            if shared.leads.any() {
+                self.drafts_until.get_or_insert(client.now() + REST_AFTER);
+            }
             shared.leads.answer(&Ok(()));
             shared.early_leads.answer(&Ok(()));
         }
@@ -167,16 +177,21 @@ impl<'a> Term<'a> {
         let now = client.now();
         self.draft.appends = self.may_append && self.run.homes.abridges(&client);
         let dues = [self.cut_pages(now), self.send_head(now), self.rest(now), self.finish(now)];
+        // With no head under way it would not hear of a rival, and would lose its place in the line.
+        let is_deaf = self.flights.is_empty() && self.awaits_storing();
+        self.run.poll_at((is_deaf && self.run.turns.borrow().is_contested()).then_some(POLL_GAP));
         let dues = dues.into_iter().chain([
             self.overdue_at().filter(|_| !is_overdue),
             self.knows_adopted.then_some(self.rest_due),
         ]);
         let mut alarm = alarm(&client, dues.flatten().min());
         poll_fn(|context| {
+            while let Poll::Ready(Some(())) = self.late_writes.poll_next_unpin(context) {}
             // The newest first, since it decides all before it.
             for index in (0..self.flights.len()).rev() {
                 if let Poll::Ready(accepted) = self.flights[index].accepted.poll_unpin(context) {
-                    return Poll::Ready(accepted.and_then(|()| self.decide(index)));
+                    self.late_writes.push(accepted?);
+                    return Poll::Ready(self.decide(index));
                 }
             }
             let mut is_woken =
@@ -237,6 +252,16 @@ impl<'a> Term<'a> {
         self.open.first < self.adopted_end && !self.knows_adopted
     }
 
+    fn awaits_storing(&self) -> bool {
+        self.run.shared.outbox.borrow().awaits_piece() || self.draft.withholds_all_awaited()
+    }
+
+    /// Whether the next head would lack what callers have wanted this turn for.
+    fn has_yet_to_start(&self, now: Time) -> bool {
+        let may_draft = self.drafts_until.is_some_and(|it| now < it) && !self.draft.has_awaited();
+        may_draft || self.awaits_storing()
+    }
+
     fn begin_work(&mut self, now: Time) {
         self.stage = self.run.turns.borrow().working(now, self.bid, self.owed <= self.open.first);
     }
@@ -282,7 +307,7 @@ impl<'a> Term<'a> {
         let confirms = self.run.shared.confirms.take();
         let was_idle = self.flights.is_empty() && now >= self.rest_due;
         let has_only_facts = (self.facts_from..self.draft.end()).contains(&self.open.first);
-        if self.stage == Stage::Starting && self.run.shared.outbox.borrow().awaits_piece() {
+        if self.stage == Stage::Starting && self.has_yet_to_start(now) {
             // What it came for is yet to be written, so this head must not use up its turn.
         } else if has_only_facts && self.draft.would_show_all() {
             self.stage = Stage::Resting;
@@ -298,13 +323,28 @@ impl<'a> Term<'a> {
         if is_for_all {
             self.third_home_due = now + THIRD_HOME_GAP;
         }
+        let reach = match (self.is_lone(), is_for_all) {
+            (true, _) => Reach::All,
+            (_, true) => Reach::Glance,
+            _ => Reach::Quorum,
+        };
         let (run, (ballot, head, end)) = (self.run, self.next_head());
         let bytes = run.homes.bytes_to_send(&head);
-        let accepted =
-            async move { run.homes.accept(&run.client(), ballot, &head, is_for_all).await };
+        let accepted = async move {
+            Ok(run.homes.accept(&run.client(), ballot, &head, reach).await?.boxed_local())
+        };
         let (accepted, stage) = (accepted.boxed_local(), self.stage);
         self.flights.push_back(Flight { accepted, sent_at: now, end, bytes, stage, confirms });
         None
+    }
+
+    /// Whether a caller waits for the next head, and the third home would get that by itself a second later.
+    /// It then costs nothing to ask all three, and the slowest delays nobody.
+    fn is_lone(&self) -> bool {
+        self.draft.has_awaited_to_show()
+            && self.flights.is_empty()
+            && self.run.homes.needs_no_backup()
+            && self.run.owner.writes_seldom()
     }
 
     fn is_busy(&self) -> bool {
@@ -369,6 +409,7 @@ impl<'a> Term<'a> {
         if *stage != Stage::Starting {
             run.turns.borrow_mut().stop_waiting();
         }
+        run.turns.borrow_mut().hear(run.client().now());
         run.shared.outbox.borrow_mut().end_doubts();
         self.flights.drain(..=index).for_each(|flight| flight.confirms.answer(&Ok(())));
         self.rest_due = run.client().now() + REST_AFTER;

@@ -13,6 +13,12 @@ const LAST_CLOCK_TERM: u64 = 1 << 31;
 /// For so many terms, one that has won and is still starting is left alone. A far copy needs more than
 /// one. This is also what a copy that dies just after it has won costs the others.
 const STARTING_TERMS: u32 = 3;
+/// A winner needs so many round trips until others see its work, if it must first have the adopted head decided.
+const STARTING_ROUND_TRIPS: u32 = 3;
+/// A copy that has heard nothing for this long, beyond a round trip, cannot tell when a bid was made.
+const WATCHING_GAP: Duration = Duration::from_secs(1);
+/// A timeout is taken for a sign of loss only beyond three round trips, where those are longer than this.
+const NEAR: Duration = Duration::from_millis(250);
 /// The rank that a copy on a sound link gains for each term that it waits.
 const FULL_WEIGHT: u32 = 8;
 const RANDOM_BITS: u32 = 46;
@@ -65,9 +71,20 @@ impl Bid {
     }
 }
 
-/// Each whole second of `timeout` halves what a copy gains for the terms that it has `waited`. Such a copy uses up
-/// its starting terms, and if all gained alike, a sound one would sit out those of every slow one in a row.
-fn rank(waited: u32, timeout: Duration) -> u8 {
+/// How long a copy's homes take to answer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pace {
+    /// Like the next, it is zero until one has answered.
+    pub quickest: Duration,
+    pub usual: Duration,
+    /// It is endless until a quorum has.
+    pub timeout: Duration,
+}
+
+/// Each whole second of its timeout halves what a copy gains for the terms that it has `waited`. Such a copy uses up
+/// its starting terms, and if all gained alike, a sound one would sit out those of every lossy one in a row.
+fn rank(waited: u32, pace: Pace) -> u8 {
+    let timeout = pace.timeout.saturating_sub(pace.quickest.saturating_sub(NEAR) * 3);
     let halvings = timeout.as_secs().min(FULL_WEIGHT.ilog2().into());
     u8::try_from(waited.saturating_mul(FULL_WEIGHT >> halvings))
         .unwrap_or(u8::MAX)
@@ -78,8 +95,25 @@ fn rank(waited: u32, timeout: Duration) -> u8 {
 #[derive(Clone, Copy)]
 struct Holder {
     bid: Bid,
-    stage: Stage,
+    /// That of its last head, if one was seen.
+    stage: Option<Stage>,
     is_own: bool,
+    /// When this copy saw it appear, if it was watching.
+    appeared_at: Option<Time>,
+}
+
+impl Holder {
+    /// A bid may bear a term that is long over, so one that was seen to appear has its time from then. That is
+    /// all the starting terms once a head has shown that its link works.
+    fn has_time_to_start(&self, now: Time, pace: Pace) -> bool {
+        let most = Duration::from_secs(STARTING_TERMS.into());
+        let time = match self.stage {
+            None => most.min(pace.usual * STARTING_ROUND_TRIPS),
+            Some(Stage::Starting) => most,
+            Some(_) => Duration::ZERO,
+        };
+        self.appeared_at.is_some_and(|it| now < it + time)
+    }
 }
 
 /// The latest term that a holder has shown, by its bid or its head.
@@ -100,25 +134,40 @@ pub(crate) struct Turns {
     last_bid_in: u32,
     /// Its last bid took the turn from a copy that had only just won it, or came after a wait.
     is_contested: bool,
+    /// Until when a new bid would be news that has only just come about.
+    watching_until: Time,
+    pace: Pace,
 }
 
 impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
-        let own = |bid| Holder { bid, stage: Stage::Resting, is_own: true };
+        let own =
+            |bid| Holder { bid, stage: Some(Stage::Resting), is_own: true, appeared_at: None };
         let shown = last_bid.map(|bid| Shown { term: bid.term, seen_at: now });
         let (started, holder) = ((now, unix_ms), last_bid.map(own));
         let last_bid_in = last_bid.map_or(0, |bid| bid.term);
-        Self { started, holder, shown, waits_since: None, last_bid_in, is_contested: false }
+        Self {
+            started,
+            holder,
+            shown,
+            waits_since: None,
+            last_bid_in,
+            is_contested: false,
+            watching_until: Time(0),
+            pace: Pace::default(),
+        }
     }
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
         if self.holder.is_none_or(|holder| bid > holder.bid) {
             self.end_wasted_turn(self.term(now).max(bid.term));
             self.see_term(now, bid.term);
-            self.holder = Some(Holder { bid, stage: Stage::Starting, is_own: false });
+            let appeared_at = (now < self.watching_until).then_some(now);
+            self.holder = Some(Holder { bid, stage: None, is_own: false, appeared_at });
         }
+        self.hear(now);
         if let Some(holder) = self.holder.as_mut().filter(|holder| holder.bid == bid) {
-            holder.stage = stage.unwrap_or(holder.stage);
+            holder.stage = stage.or(holder.stage);
         }
         // A bid may be far older than its head. One that counted on from it would look stale to the leader.
         if let Some(Stage::Working { next_term }) = stage
@@ -126,6 +175,11 @@ impl Turns {
         {
             self.see_term(now, next_term - 1);
         }
+    }
+
+    /// The homes have answered, and no bid is higher than those that were seen.
+    pub fn hear(&mut self, now: Time) {
+        self.watching_until = now + WATCHING_GAP + self.pace.usual;
     }
 
     fn see_term(&mut self, now: Time, term: u32) {
@@ -143,6 +197,10 @@ impl Turns {
         won
     }
 
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
+    }
+
     pub fn is_held_by_another(&self) -> bool {
         self.holder.is_some_and(|holder| !holder.is_own)
     }
@@ -155,6 +213,8 @@ impl Turns {
     /// unless it is contested, since others would wait that out.
     pub fn working(&self, now: Time, bid: Bid, may_not_rest: bool) -> Stage {
         let claimed = u32::from(self.is_contested || !may_not_rest);
+        // Rivals are to bid in the term in which they hear of it. Their waits could not be told apart in an earlier one.
+        let now = if self.is_contested { now + self.pace.usual } else { now };
         Stage::Working { next_term: self.term(now).max(bid.term.saturating_add(claimed)) }
     }
 
@@ -181,39 +241,36 @@ impl Turns {
         }
     }
 
-    /// A bid above all that were seen, if it is this copy's turn. Its homes answer within `timeout`.
-    pub fn bid(
-        &mut self,
-        now: Time,
-        timeout: Duration,
-        has_work: bool,
-        random: u64,
-    ) -> Option<Bid> {
+    /// A bid above all that were seen, if it is this copy's turn.
+    pub fn bid(&mut self, now: Time, pace: Pace, has_work: bool, random: u64) -> Option<Bid> {
         let term = self.term(now);
+        self.pace = pace;
         self.end_wasted_turn(term);
         let since = *self.waits_since.get_or_insert(term);
         let rank_in = |term: u32| match term.saturating_sub(since) {
             0 if !has_work => 0,
-            waited => rank(waited, timeout),
+            waited => rank(waited, pace),
         };
         let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
         let bid_in = |term| Bid { term, rank: rank_in(term), tag };
         let mut bid = bid_in(term);
         if let Some(holder) = self.holder {
             let latest = holder.bid.term.saturating_add(STARTING_TERMS);
-            let free_from = match holder.stage {
+            let stage = holder.stage.unwrap_or(Stage::Starting);
+            let free_from = match stage {
                 _ if holder.is_own || rank_in(holder.bid.term) > holder.bid.rank => 0,
+                _ if !holder.bid.is_early() && holder.has_time_to_start(now, pace) => return None,
                 Stage::Starting => latest,
                 Stage::Working { next_term } => next_term.min(latest),
                 Stage::Resting => 0,
             };
-            if term.checked_sub(free_from)? == 1 && matches!(holder.stage, Stage::Working { .. }) {
+            if term.checked_sub(free_from)? == 1 && matches!(stage, Stage::Working { .. }) {
                 bid = bid_in(free_from);
             }
             bid = bid.max(holder.bid.successor());
         }
         let is_rival = |it: Holder| {
-            !it.is_own && it.stage != Stage::Resting && term.saturating_sub(it.bid.term) <= 1
+            !it.is_own && it.stage != Some(Stage::Resting) && term.saturating_sub(it.bid.term) <= 1
         };
         self.is_contested = term > since || self.holder.is_some_and(is_rival);
         bid.tag |= random >> (u64::BITS - RANDOM_BITS);
@@ -260,7 +317,12 @@ mod tests {
             let now = Time(0) + std::time::Duration::from_millis(100 * tick);
             for number in (0..3).filter(|number| tick >= 10 * *number as u64) {
                 if holder != Some(number)
-                    && let Some(bid) = copies[number].bid(now, Duration::MAX, true, tick)
+                    && let Some(bid) = copies[number].bid(
+                        now,
+                        Pace { timeout: Duration::MAX, ..Pace::default() },
+                        true,
+                        tick,
+                    )
                 {
                     copies.iter_mut().for_each(|copy| copy.see(now, bid, None));
                     holder = Some(number);
@@ -278,13 +340,13 @@ mod tests {
         for (outbid_in, waited) in [(4, 7), (5, 3)] {
             let mut copy = Turns::new(at(0), 0, None);
             copy.see(at(0), rival(0), Some(Stage::Working { next_term: 1 }));
-            assert_eq!(copy.bid(at(0), Duration::ZERO, true, 0), None);
-            assert_eq!(copy.bid(at(2900), Duration::ZERO, true, 0).unwrap().term, 1);
+            assert_eq!(copy.bid(at(0), Pace::default(), true, 0), None);
+            assert_eq!(copy.bid(at(2900), Pace::default(), true, 0).unwrap().term, 1);
             let outbid_at = u64::from(outbid_in) * 1000;
             copy.see(at(outbid_at), rival(outbid_in), None);
-            assert_eq!(copy.bid(at(outbid_at), Duration::ZERO, true, 0), None);
-            let next = copy.bid(at(outbid_at + 3000), Duration::ZERO, true, 0).unwrap();
-            assert_eq!(next.rank, rank(waited, Duration::ZERO));
+            assert_eq!(copy.bid(at(outbid_at), Pace::default(), true, 0), None);
+            let next = copy.bid(at(outbid_at + 3000), Pace::default(), true, 0).unwrap();
+            assert_eq!(next.rank, rank(waited, Pace::default()));
         }
     }
 
@@ -297,7 +359,7 @@ mod tests {
                 for (unix_ms, random) in [(0, 0), (u64::MAX, u64::MAX)] {
                     let last = Bid { term, rank, tag };
                     let bid = Turns::new(Time(0), unix_ms, Some(last))
-                        .bid(Time(0), Duration::ZERO, true, random)
+                        .bid(Time(0), Pace::default(), true, random)
                         .unwrap();
                     assert!(bid.ballot(0) > last.ballot(u32::MAX) && Bid::of(bid.ballot(0)) == bid);
                     assert!(bid.term <= (term + 1).max(LAST_CLOCK_TERM as u32));

@@ -8,7 +8,7 @@ use thistle_log::Reading;
 use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_world::{Plan, Verdict, World};
 
-use crate::stage::{Copy, count, entry, longest, millis, set_round_trip, world};
+use crate::stage::{Copy, count, entry, judge, longest, lose, millis, set_round_trip, world};
 
 /// A world with round trips of 100 ms, and a copy that knows its routes.
 fn far_world() -> (World, Copy) {
@@ -68,6 +68,52 @@ fn an_early_turn_takes_no_head_and_keeps_nobody_waiting() {
     assert_eq!(requests.get(), 14);
     other.read(world).unwrap();
     assert!(other.append(world, entry(0, 50)) < millis(220));
+}
+
+#[test]
+fn a_lone_entry_waits_for_no_slow_home_and_needs_no_backup() {
+    let (world, copy) = &mut far_world();
+    copy.writes_seldom.set(true);
+    copy.timed(world, async |log| log.lead_early().await.unwrap());
+    let requests = count(world, |_| true);
+    for slow in 0..3 {
+        let delay = Verdict::Delay(millis(90));
+        let filter =
+            judge(world, move |it| if it.home == Some(slow) { delay } else { Verdict::Pass });
+        assert!(copy.append_traceable(world, entry(slow as u64, 100)) < millis(110), "it waited");
+        world.run_for(millis(400));
+        requests.take();
+        world.run_for(millis(5000));
+        assert_eq!(requests.take(), 0, "a home was written twice");
+        world.lift(filter);
+    }
+}
+
+#[test]
+fn a_home_that_misses_a_lone_entry_gets_it_later() {
+    for lost in 0..3 {
+        let (world, copy) = &mut far_world();
+        copy.writes_seldom.set(true);
+        copy.timed(world, async |log| log.lead_early().await.unwrap());
+        let filter = lose(world, move |it| it.home == Some(lost));
+        copy.append_traceable(world, entry(0, 100));
+        world.run_for(millis(600));
+        world.lift(filter);
+        let repeats = count(world, move |it| it.is_accept() && it.home == Some(lost));
+        world.run_for(millis(5000));
+        assert!(repeats.get() >= 7, "home {lost} was left without it");
+    }
+}
+
+#[test]
+fn a_new_leader_turns_to_the_third_home_soon_after_one_is_late() {
+    for silent in 0..3 {
+        let (world, copy) = &mut far_world();
+        copy.timed(world, async |log| log.lead_early().await.unwrap());
+        lose(world, move |it| it.home == Some(silent));
+        let took = copy.append(world, entry(0, 100));
+        assert!(took < millis(250), "it waited {took:?} for home {silent}");
+    }
 }
 
 #[test]

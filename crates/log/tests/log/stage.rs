@@ -51,6 +51,7 @@ struct Folder {
     clock: Rc<Cell<Clock>>,
     /// The true time less the process's own.
     started_ms: u64,
+    writes_seldom: Rc<Cell<bool>>,
     appends: bool,
 }
 
@@ -65,6 +66,10 @@ impl Owner for Folder {
 
     fn may_append(&self) -> bool {
         self.appends
+    }
+
+    fn writes_seldom(&self) -> bool {
+        self.writes_seldom.get()
     }
 
     fn may_defer(&self) -> bool {
@@ -94,6 +99,7 @@ pub struct Copy {
     pub clock: Rc<Cell<Clock>>,
     pub end: Rc<RefCell<Option<Error>>>,
     observer: Rc<OnceCell<Observer>>,
+    pub writes_seldom: Rc<Cell<bool>>,
     can_write: bool,
     /// From its next start on.
     pub appends: bool,
@@ -124,6 +130,7 @@ impl Copy {
             clock,
             end: Rc::default(),
             observer: Rc::default(),
+            writes_seldom: Rc::default(),
             can_write,
             appends: false,
         };
@@ -146,10 +153,18 @@ impl Copy {
     }
 
     fn start(&self, world: &World) {
-        let (client, Self { log, disk, clock, end, observer, .. }) =
+        let (client, Self { log, disk, clock, end, observer, writes_seldom, .. }) =
             (world.client(self.id), self.clone());
         let started_ms = (world.now().as_millis() as u64).saturating_sub(own_ms(&client));
-        let folder = Folder { observer, client, disk, clock, started_ms, appends: self.appends };
+        let folder = Folder {
+            observer,
+            client,
+            disk,
+            clock,
+            started_ms,
+            writes_seldom,
+            appends: self.appends,
+        };
         drop(world.spawn(self.id, async move { *end.borrow_mut() = Some(log.run(folder).await) }));
     }
 

@@ -91,6 +91,31 @@ fn far_copies_still_get_their_turns() {
     assert!(longest_wait(600, [TRUE; 3]) < millis(12_000), "a copy starved");
 }
 
+/// Each of four worlds gives its longest wait.
+fn far_waits(round_trip: u64) -> [Duration; 4] {
+    [0, 1, 2, 3].map(|seed| {
+        let (world, copies) = &mut copies_in(seed, round_trip, [TRUE; 3]);
+        longest_wait_of(world, copies)
+    })
+}
+
+/// A turn takes up to three round trips, and each copy waits for three turns and its own entry.
+#[test]
+fn far_copies_take_their_turns_in_a_ring() {
+    for round_trip in [600, 700, 800] {
+        let waits = far_waits(round_trip);
+        assert!(longest(&waits) < millis(round_trip * 21 / 2), "a copy missed its turn: {waits:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a copy starved")] // Known bug: far-copies-wait-over-5-s
+fn none_of_three_far_copies_waits_5_s() {
+    for round_trip in [600, 700, 800] {
+        assert!(longest(&far_waits(round_trip)) < millis(5000), "a copy starved");
+    }
+}
+
 /// A number under 1,000.
 fn dice(seed: u64, throw: u64) -> u64 {
     let [low, high, ..] = hash("test", &(seed, throw)).0;

@@ -129,10 +129,13 @@ impl Context {
         self.chores.closes_without_warning.set(true);
     }
 
+    pub fn lets_ends_wait(&self) -> bool {
+        self.is_online() && !self.is_server() && !self.chores.closes_without_warning.get()
+    }
+
     /// Sees that the end of a transaction is logged. That of a person's payment waits for company.
     pub fn archive_end(&self, is_burnt: bool) {
-        let is_urgent = is_burnt || self.is_server() || self.chores.closes_without_warning.get();
-        match self.is_online() && !is_urgent {
+        match self.lets_ends_wait() && !is_burnt {
             true => self.archive_soon(),
             false => self.archive_within(ENDED_WITHIN),
         }

@@ -178,6 +178,10 @@ impl thistle_log::Owner for Owner {
         self.0.may_defer_chores()
     }
 
+    fn writes_seldom(&self) -> bool {
+        self.0.lets_ends_wait()
+    }
+
     fn moves_to(&self, entry: &[u8]) -> Option<PublicKey> {
         Record::key_in(entry)
     }

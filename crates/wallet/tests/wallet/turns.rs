@@ -127,34 +127,13 @@ fn longest_payment(world_seed: u64, round_trips: u32, lag: Duration) -> Duration
 }
 
 #[test]
-#[ignore = "it shows in about one world of 60, and the next test shows it at once"]
-#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
 fn copies_with_large_intents_get_their_turns_as_soon() {
     expect_timely_turns(0..100, 800, Duration::ZERO);
 }
 
 #[test]
-#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
 fn also_if_their_pieces_are_slow_to_store() {
     expect_timely_turns(0..30, 400, Duration::from_millis(1500));
-}
-
-/// The bug gets no worse than the README says.
-#[test]
-fn meanwhile_none_waits_10_s_in_20_long_runs() {
-    const THREADS: u64 = 4;
-    let play = |first: u64| {
-        for world_seed in (first..20).step_by(THREADS as usize) {
-            let longest = longest_payment(world_seed, 800, Duration::ZERO);
-            println!("world {world_seed}: {longest:?}");
-            assert!(longest < Duration::from_secs(10), "{world_seed}: waited for {longest:?}");
-        }
-    };
-    std::thread::scope(|scope| {
-        for first in 0..THREADS {
-            scope.spawn(move || play(first));
-        }
-    });
 }
 
 #[test]
@@ -163,11 +142,21 @@ fn they_do_in_one_short_run() {
 }
 
 fn expect_timely_turns(world_seeds: std::ops::Range<u64>, round_trips: u32, lag: Duration) {
+    const THREADS: usize = 8;
     // A turn is due within 5 s, and a payment takes far fewer than 10 round trips and 3 pieces.
     let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10 + lag * 3;
-    for longest in world_seeds.map(|seed| longest_payment(seed, round_trips, lag)) {
-        assert!(longest < most, "a payment was kept out for {longest:?}");
-    }
+    let play = |first: usize| {
+        for seed in world_seeds.clone().skip(first).step_by(THREADS) {
+            let longest = longest_payment(seed, round_trips, lag);
+            println!("world {seed}: {longest:?}");
+            assert!(longest < most, "a payment was kept out for {longest:?} in world {seed}");
+        }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || play(first));
+        }
+    });
 }
 
 #[test]
