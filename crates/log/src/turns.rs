@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Ballot;
 use thistle_protocol::Time;
+use thistle_protocol::pace::LONGEST_TIMEOUT;
 
 use crate::format::Stage;
 
@@ -17,8 +18,8 @@ const STARTING_TERMS: u32 = 3;
 const STARTING_ROUND_TRIPS: u32 = 3;
 /// A copy that has heard nothing for this long, beyond a round trip, cannot tell when a bid was made.
 const WATCHING_GAP: Duration = Duration::from_secs(1);
-/// A timeout is taken for a sign of loss only beyond three round trips, where those are longer than this.
-const NEAR: Duration = Duration::from_millis(250);
+/// A winner's link works if its first head is seen within those, or within this.
+const PROMPT: Duration = Duration::from_millis(200);
 /// The rank that a copy on a sound link gains for each term that it waits.
 const FULL_WEIGHT: u32 = 8;
 const RANDOM_BITS: u32 = 46;
@@ -81,10 +82,18 @@ pub(crate) struct Pace {
     pub timeout: Duration,
 }
 
+impl Pace {
+    /// A far copy's timeout is long although it loses nothing.
+    fn is_steady(self) -> bool {
+        self.usual < Duration::from_secs(1).min(self.quickest * 5 / 4)
+            && self.timeout < LONGEST_TIMEOUT
+    }
+}
+
 /// Each whole second of its timeout halves what a copy gains for the terms that it has `waited`. Such a copy uses up
 /// its starting terms, and if all gained alike, a sound one would sit out those of every lossy one in a row.
 fn rank(waited: u32, pace: Pace) -> u8 {
-    let timeout = pace.timeout.saturating_sub(pace.quickest.saturating_sub(NEAR) * 3);
+    let timeout = if pace.is_steady() { Duration::ZERO } else { pace.timeout };
     let halvings = timeout.as_secs().min(FULL_WEIGHT.ilog2().into());
     u8::try_from(waited.saturating_mul(FULL_WEIGHT >> halvings))
         .unwrap_or(u8::MAX)
@@ -95,24 +104,20 @@ fn rank(waited: u32, pace: Pace) -> u8 {
 #[derive(Clone, Copy)]
 struct Holder {
     bid: Bid,
-    /// That of its last head, if one was seen.
-    stage: Option<Stage>,
+    stage: Stage,
     is_own: bool,
     /// When this copy saw it appear, if it was watching.
     appeared_at: Option<Time>,
+    /// A head followed soon after.
+    is_prompt: bool,
 }
 
 impl Holder {
-    /// A bid may bear a term that is long over, so one that was seen to appear has its time from then. That is
-    /// all the starting terms once a head has shown that its link works.
+    /// A bid may bear a term that is long over, so one that was seen to appear has its time from then.
     fn has_time_to_start(&self, now: Time, pace: Pace) -> bool {
         let most = Duration::from_secs(STARTING_TERMS.into());
-        let time = match self.stage {
-            None => most.min(pace.usual * STARTING_ROUND_TRIPS),
-            Some(Stage::Starting) => most,
-            Some(_) => Duration::ZERO,
-        };
-        self.appeared_at.is_some_and(|it| now < it + time)
+        let time = if self.is_prompt { most } else { most.min(pace.usual * STARTING_ROUND_TRIPS) };
+        self.stage == Stage::Starting && self.appeared_at.is_some_and(|it| now < it + time)
     }
 }
 
@@ -141,8 +146,13 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
-        let own =
-            |bid| Holder { bid, stage: Some(Stage::Resting), is_own: true, appeared_at: None };
+        let own = |bid| Holder {
+            bid,
+            stage: Stage::Resting,
+            is_own: true,
+            appeared_at: None,
+            is_prompt: false,
+        };
         let shown = last_bid.map(|bid| Shown { term: bid.term, seen_at: now });
         let (started, holder) = ((now, unix_ms), last_bid.map(own));
         let last_bid_in = last_bid.map_or(0, |bid| bid.term);
@@ -163,11 +173,20 @@ impl Turns {
             self.end_wasted_turn(self.term(now).max(bid.term));
             self.see_term(now, bid.term);
             let appeared_at = (now < self.watching_until).then_some(now);
-            self.holder = Some(Holder { bid, stage: None, is_own: false, appeared_at });
+            self.holder = Some(Holder {
+                bid,
+                stage: Stage::Starting,
+                is_own: false,
+                appeared_at,
+                is_prompt: false,
+            });
         }
         self.hear(now);
         if let Some(holder) = self.holder.as_mut().filter(|holder| holder.bid == bid) {
-            holder.stage = stage.or(holder.stage);
+            let soon = PROMPT.max(self.pace.usual * STARTING_ROUND_TRIPS);
+            holder.is_prompt |=
+                stage.is_some() && holder.appeared_at.is_some_and(|it| now < it + soon);
+            holder.stage = stage.unwrap_or(holder.stage);
         }
         // A bid may be far older than its head. One that counted on from it would look stale to the leader.
         if let Some(Stage::Working { next_term }) = stage
@@ -214,7 +233,7 @@ impl Turns {
     pub fn working(&self, now: Time, bid: Bid, may_not_rest: bool) -> Stage {
         let claimed = u32::from(self.is_contested || !may_not_rest);
         // Rivals are to bid in the term in which they hear of it. Their waits could not be told apart in an earlier one.
-        let now = if self.is_contested { now + self.pace.usual } else { now };
+        let now = if self.is_contested { now + self.pace.quickest } else { now };
         Stage::Working { next_term: self.term(now).max(bid.term.saturating_add(claimed)) }
     }
 
@@ -256,21 +275,20 @@ impl Turns {
         let mut bid = bid_in(term);
         if let Some(holder) = self.holder {
             let latest = holder.bid.term.saturating_add(STARTING_TERMS);
-            let stage = holder.stage.unwrap_or(Stage::Starting);
-            let free_from = match stage {
+            let free_from = match holder.stage {
                 _ if holder.is_own || rank_in(holder.bid.term) > holder.bid.rank => 0,
                 _ if !holder.bid.is_early() && holder.has_time_to_start(now, pace) => return None,
                 Stage::Starting => latest,
                 Stage::Working { next_term } => next_term.min(latest),
                 Stage::Resting => 0,
             };
-            if term.checked_sub(free_from)? == 1 && matches!(stage, Stage::Working { .. }) {
+            if term.checked_sub(free_from)? == 1 && matches!(holder.stage, Stage::Working { .. }) {
                 bid = bid_in(free_from);
             }
             bid = bid.max(holder.bid.successor());
         }
         let is_rival = |it: Holder| {
-            !it.is_own && it.stage != Some(Stage::Resting) && term.saturating_sub(it.bid.term) <= 1
+            !it.is_own && it.stage != Stage::Resting && term.saturating_sub(it.bid.term) <= 1
         };
         self.is_contested = term > since || self.holder.is_some_and(is_rival);
         bid.tag |= random >> (u64::BITS - RANDOM_BITS);
