@@ -93,7 +93,7 @@ pub(crate) struct Term<'a> {
     third_home_due: Time,
     rest_due: Time,
     finish_due: Option<Time>,
-    /// Those who waited for this turn have until then to append.
+    /// Those who waited for this contested turn have until then to append.
     drafts_until: Option<Time>,
 }
 
@@ -146,7 +146,7 @@ impl<'a> Term<'a> {
         self.knows_adopted &= client.now() < self.rest_due && !shared.finishes.any();
         shared.is_leading.set(!self.is_behind() && !is_overdue);
         if shared.is_leading.get() {
-            if shared.leads.any() {
+            if shared.leads.any() && self.run.turns.borrow().is_contested() {
                 self.drafts_until.get_or_insert(client.now() + REST_AFTER);
             }
             shared.leads.answer(&Ok(()));
