@@ -7,11 +7,11 @@
 |---|---|---|
 | `even` | A waiting copy spreads its looks over its round trip. Three at once had left it blind for 600 ms of 800 | Yes |
 | `start` | A bid that was seen to appear has three of the waiter's round trips from then, whatever term it bears | Yes |
-| `alive` | And 3 s, once a head shows that its link works | Yes |
+| `alive` | And 3 s, once a head shows that its link works | Only if that head is prompt. Lossy copies get one through in the end |
 | `flat` | 3 s in any case | No: beside two lossy copies a sound one waited 5.4 s |
 | `shift` | A contested head names the term in which rivals will see it. In an earlier one they had both waited for nothing, and tied | Yes |
-| `weight` | A long timeout lowers a rank only beyond three round trips. At 800 ms ranks had halved and doubled by chance | Yes |
-| `draft`, `page` | A turn is starting until its callers have drafted, and one of their entries is in a head | Yes. Waiting for all of them starved copies with streams of pages |
+| `weight` | A long timeout lowers a rank only beyond three round trips. At 800 ms ranks had halved and doubled by chance | In another form: not at all while answers take a steady time. A lossy copy's quickest answer can be slow too, and a sound one then waited 5.02 s |
+| `draft`, `page` | A turn is starting until its callers have drafted, and one of their entries is in a head | Yes. Waiting for all of them starved copies with streams of pages. Without a contest, `draft` only cost a `sync` one more head |
 | | A contested leader looks at the log while it stores | Yes |
 | `hold`, `always`, `third`, `back` | The last leader bids later, so that its promise hides no votes | No |
 | `ride` | Entries without a check go along with the adopted head | No: every intent has one |
@@ -43,5 +43,7 @@ The longest payment of three copies whose pieces take 1.5 s longer to store. The
 | And the far copies' four | 8 | 9.1–11.5 |
 | And `alive` | 12 | 7.0–13.8 |
 | **And looking while it stores** | 30 | 7.2–10.7 |
+
+At ordinary speed, the longest payment in 100 worlds is now 5.5 s, where the test allows 6.6.
 
 We had guessed that the first of these would do, since the trace of the one bad world at ordinary speed showed nothing else.
