@@ -18,6 +18,11 @@ use crate::{
 const MAX_BROKEN_ROSTERS: usize = 16;
 
 impl State {
+    /// Those that a fault broke, and then the present one too: an eviction can move a lost node up into a group.
+    fn rosters_at_risk(&self) -> impl Iterator<Item = &Arc<Roster>> {
+        self.broken_rosters.iter().chain(self.broken_rosters.first().map(|_| &self.roster))
+    }
+
     fn is_stalled(&self, roster: &Roster, position: Position) -> bool {
         let is_down = |number: &Number| match self.condition(*number) {
             Condition::Gone | Condition::Killed | Condition::Paused => self.is_faulty(*number),
@@ -62,7 +67,7 @@ impl State {
         let mut stalled =
             Vec::from_iter(self.surveyed_breaches.all().iter().map(|(cell, _)| *cell));
         stalled.retain(|cell| self.is_held_by_liars(cell.first()));
-        for roster in self.broken_rosters.iter().chain([&self.roster]) {
+        for roster in self.rosters_at_risk() {
             let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
             let all = cells(&positions, roster.quorum().size(), Cell::ALL).into_iter();
             stalled.extend(all.map(|it| it.0).filter(|it| self.is_stalled(roster, it.first())));
@@ -107,7 +112,7 @@ impl Fleet {
     /// down. No progress is promised there until they return, even once others have taken their places.
     pub fn is_stalled(&self, position: Position) -> bool {
         let state = self.state();
-        state.broken_rosters.iter().any(|roster| state.is_stalled(roster, position))
+        state.rosters_at_risk().any(|roster| state.is_stalled(roster, position))
             || state.is_held_by_liars(position)
     }
 
@@ -119,14 +124,14 @@ impl Fleet {
     /// Whether it holds somewhere in `region`.
     pub fn has_stalled_groups_in(&self, region: Cell) -> bool {
         let state = self.state();
-        state.broken_rosters.iter().any(|roster| {
+        state.rosters_at_risk().any(|roster| {
             let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
             let cells = cells(&positions, roster.quorum().size(), region);
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
     }
 
-    /// The cells in which it holds, and those of the present roster that have lost as many.
+    /// The cells in which it holds.
     pub fn stalled_cells(&self) -> Vec<Cell> {
         self.state().stalled_cells()
     }

@@ -135,6 +135,7 @@ impl Keys {
             ReadResult::Burnt => life.burnt_us = life.burnt_us.min(read.end_us),
             _ => {}
         }
+        life.reads.reserve_exact(usize::from(life.reads.is_empty()));
         life.reads.push(Reading { start_us: read.start_us, result: read.result, tx: read.tx });
         if let (ReadResult::Valid | ReadResult::Burnt, Some(tx)) = (read.result, read.tx) {
             self.accept(read.key, tx, read.end_us);

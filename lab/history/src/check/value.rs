@@ -45,7 +45,11 @@ impl Value {
         }
     }
 
-    pub fn write(&mut self, write: Write) {
+    pub fn write(&mut self, mut write: Write) {
+        // A history of the full size has millions of each, and the path has been checked.
+        write.coin.path = Vec::new();
+        write.coin.parents.shrink_to_fit();
+        write.outputs.iter_mut().chain([&mut write.inputs]).for_each(Vec::shrink_to_fit);
         // A refused write may carry a false witness for a spend that is later saved with a true one.
         let is_good = write.certificate.is_some();
         if is_good || !self.coins.contains_key(&(write.key, write.tx)) {

@@ -25,6 +25,8 @@ pub const FUNDING_LIMIT: Duration = Duration::from_secs(120);
 /// How long a cheat's client waits for answers before it goes away.
 const ATTEMPT: Duration = Duration::from_secs(2);
 
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
 /// One of the two spends.
 pub struct Half {
     at: Time,
@@ -135,7 +137,9 @@ async fn deliver(
             Err(Error::Unknown) if is_kept && was_heard && is_heard_in_partition(&group) => {
                 return None;
             }
-            Err(Error::Unknown | Error::Unavailable) => {}
+            Err(Error::Unknown) => {}
+            // In a cell that is listed as stalled, that comes at once.
+            Err(Error::Unavailable) => client.sleep(RETRY_PAUSE).await,
             Err(Error::Refused(refusal)) => {
                 game.note(format!("half of a double spend was refused: {refusal}"));
                 return None;

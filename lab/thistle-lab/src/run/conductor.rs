@@ -16,6 +16,7 @@ use thistle_wallet::MAX_RECIPIENTS;
 use super::{
     cheat,
     game::{Game, LEAD},
+    report::Frozen,
     score::total,
     witness::Errand,
 };
@@ -242,21 +243,28 @@ impl Conductor<'_> {
                     game.send_errand(Errand::Verify { tx, lead: lead.0 });
                 }
             }
+            Tidings::Stuck(index, standing) => {
+                game.score().payments[index].standing = Some(standing.into())
+            }
             Tidings::Funded { wallet, index, coin } => self.funded(wallet, index, *coin.0),
             Tidings::Credit { wallet, at_us, latest_us, label, key, amount } => {
                 game.fleet.record(Event::Credit { at_us: latest_us, wallet, key: key.0, amount });
                 game.score().credits.push((key, wallet));
                 if let Label::Payment(index) = label {
-                    game.score().payments[index].coins.push(key);
+                    let progress = &mut game.score().payments[index];
+                    progress.coins.push(key);
+                    progress.heard_late = now() - Time(at_us);
                 }
                 self.credit(label, (wallet, amount), Time(at_us));
             }
-            Tidings::Balance { wallet, spendable, pending, frozen, has_synced } => {
+            Tidings::Balance { wallet, spendable, pending, frozen, has_synced, coins } => {
                 let mut score = game.score();
                 let event = score.balance_event(&game.trace, wallet, spendable, pending);
                 score.wallets_checked += 1;
                 if frozen > 0 {
-                    score.frozen_balances.push((event, frozen, has_synced));
+                    let frozen =
+                        Frozen { wallet, amount: frozen, has_synced, is_excused: false, coins };
+                    score.frozen_balances.push((event, frozen));
                 } else {
                     game.fleet.record(event);
                 }
@@ -267,8 +275,9 @@ impl Conductor<'_> {
             Tidings::Unreadable(key) => {
                 game.fleet.record(Event::Unreadable { at_us: now().0, key: key.0 })
             }
-            Tidings::Checked { wallets_synced, spends_reread } => {
+            Tidings::Checked { listed, wallets_synced, spends_reread } => {
                 let mut score = game.score();
+                score.listed.extend([listed]);
                 score.wallets_synced += wallets_synced;
                 score.spends_reread += spends_reread;
             }

@@ -96,6 +96,8 @@ struct Stage {
     cells: Option<Cells>,
     /// From when a payment was due until the run told its thread.
     cued_late_ms: Option<Percentiles>,
+    /// From a credit until the run heard of it.
+    heard_late_ms: Option<Percentiles>,
     threads: Vec<Thread>,
     running_evicted: usize,
     per_payment: Price,
@@ -291,6 +293,9 @@ impl Course {
             let of_class = |class| payments.clone().filter(move |it| classes.of(*it) == class);
             let doubtful = of_class(Class::Unfinished).filter(|it| !classes.touches_a_breach(*it));
             let at_worst = within.iter().copied().chain(doubtful.map(wait)).collect();
+            let late = |by: fn(&Progress) -> Duration| {
+                Percentiles::of(score.payments[payments.clone()].iter().map(by).collect())
+            };
             Stage {
                 slow_beyond_premise: of_class(Class::BeyondPremise).count(),
                 unfinished: of_class(Class::Unfinished).count(),
@@ -302,9 +307,8 @@ impl Course {
                 longest,
                 clears_after_s: ratio(backlog.clears_after(span.end).as_secs_f64(), 1.0),
                 cells: Survey::of(game).during(span),
-                cued_late_ms: Percentiles::of(
-                    score.payments[payments.clone()].iter().map(|it| it.cued_late).collect(),
-                ),
+                cued_late_ms: late(|it| it.cued_late),
+                heard_late_ms: late(|it| it.heard_late),
                 threads: threads::worst(
                     game,
                     score,

@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::json;
-use thistle_money::Address;
-use thistle_overlay::Position;
+use thistle_money::{Address, OneTimeKey};
+use thistle_overlay::{Cell, Position};
 use thistle_protocol::{Time, position_of};
 use thistle_runtime::now;
 
@@ -23,10 +23,11 @@ use super::{
     closures::Closures,
     course::{Course, Flow, Mark, SLOW},
     game::Game,
-    report::{Blow, seconds},
+    report::{Blow, Frozen, seconds},
     score::Score,
     time::steps,
 };
+use crate::wallets::Standing;
 
 /// A stage's figures are taken this long after its end, when most of its payments are final.
 const DELAY: Duration = Duration::from_secs(10);
@@ -52,6 +53,8 @@ struct Wait {
     steps_ms: Option<[u128; 4]>,
     cued_late_ms: u128,
     class: Class,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payer: Option<Standing>,
     /// Each with its thread.
     from: (u32, usize),
     to: (u32, usize),
@@ -111,8 +114,8 @@ impl Dossier {
         Ok(())
     }
 
-    /// Writes the stalls, the long waits and the slow operations.
-    pub fn trace(&self, game: &Game, closures: &Closures) -> Result<()> {
+    /// Writes the stalls, the slow operations, the frozen wallets and the long waits.
+    pub fn trace(&self, game: &Game, closures: &Closures, frozen: &[Frozen]) -> Result<()> {
         self.write("stalls.jsonl.zst", closures.lines(game.start))?;
         let (find, at) = (closures.finder(), |us| seconds(game.start, Time(us)));
         let slow = game.saved.slow_operations();
@@ -123,6 +126,19 @@ impl Dossier {
             json!({ "client": it.client, "kind": it.kind, "at": bits, "from_s": from_s, "ms": ms, "stalls": stalls })
         });
         self.write("operations.jsonl.zst", lines)?;
+        let describe = |it: &Frozen| {
+            let names = game.score().listed.get(&game.cast[&it.wallet].thread).cloned();
+            let listed: Vec<Cell> = names.iter().flatten().flat_map(|it| it.parse()).collect();
+            let own = it.coins.iter().map(|key| ("coin", position_of(&key.address())));
+            let places = own.chain(places_above(game, &it.coins)).map(|(place, at)| {
+                (place, find(at, &(game.start..now())), listed.iter().any(|cell| cell.contains(at)))
+            });
+            let places = places.filter(|(_, stalls, is_listed)| *is_listed || !stalls.is_empty());
+            let places =
+                places.map(|it| json!({ "place": it.0, "stalls": it.1, "host_lists_it": it.2 }));
+            json!({ "wallet": it.wallet, "places": Vec::from_iter(places) })
+        };
+        self.write("frozen.jsonl.zst", frozen.iter().map(describe))?;
         self.write("waits.jsonl.zst", waits(game, &game.score(), closures))
     }
 }
@@ -142,6 +158,20 @@ fn copy_score(game: &Game, stages: usize) -> Score {
     }
     copy.mark_lost(&game.trace, &game.cast);
     copy
+}
+
+/// The spends that paid `coins` and their parents, each with its settle.
+fn places_above(game: &Game, coins: &[OneTimeKey]) -> Vec<(&'static str, Position)> {
+    let (mut keys, mut places) = (BTreeSet::from_iter(coins.iter().map(|key| key.0)), Vec::new());
+    for (spend, settle) in [("input", "settle"), ("parent", "parent_settle")] {
+        let parents = |key| game.saved.parents().get(key).cloned().unwrap_or_default();
+        keys = keys.iter().flat_map(parents).collect();
+        for key in &keys {
+            places.push((spend, position_of(&Address::of(key))));
+            places.extend(game.saved.settle_of(key).map(|at| (settle, at)));
+        }
+    }
+    places
 }
 
 fn waits(game: &Game, score: &Score, closures: &Closures) -> Vec<Wait> {
@@ -169,15 +199,7 @@ fn waits(game: &Game, score: &Score, closures: &Closures) -> Vec<Wait> {
             .iter()
             .flat_map(|to| ["inbox", "spare_inbox"].into_iter().zip(game.inboxes(to.0)));
         inboxes.for_each(|(place, it)| look(place, position_of(&it)));
-        let mut keys = BTreeSet::from_iter(progress.coins.iter().map(|key| key.0));
-        for (spend, settle) in [("input", "settle"), ("parent", "parent_settle")] {
-            let parents = |key| game.saved.parents().get(key).cloned().unwrap_or_default();
-            keys = keys.iter().flat_map(parents).collect();
-            for key in &keys {
-                look(spend, position_of(&Address::of(key)));
-                game.saved.settle_of(key).into_iter().for_each(|at| look(settle, at));
-            }
-        }
+        places_above(game, &progress.coins).into_iter().for_each(|(place, at)| look(place, at));
         Wait {
             id: payment.id.to_string(),
             due_s: seconds(game.start, due),
@@ -185,6 +207,7 @@ fn waits(game: &Game, score: &Score, closures: &Closures) -> Vec<Wait> {
             steps_ms: steps(progress).map(|all| all.map(|it| it.as_millis())),
             cued_late_ms: progress.cued_late.as_millis(),
             class: classes.of(index),
+            payer: progress.standing.as_deref().copied(),
             from: (from, game.cast[&from].thread),
             to: (to, game.cast[&to].thread),
             stalls,

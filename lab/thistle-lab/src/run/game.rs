@@ -12,7 +12,6 @@ use std::{
 use futures_channel::mpsc::UnboundedSender;
 use thistle_client::spare_inbox;
 use thistle_fleet::{Fleet, Usage};
-use thistle_log::Keys;
 use thistle_money::{Address, WalletAddress, WalletKeys};
 use thistle_overlay::Peer;
 use thistle_protocol::Time;
@@ -27,7 +26,7 @@ use super::{
     troupe::Troupe,
     witness::Errand,
 };
-use crate::wallets::Cue;
+use crate::wallets::{Cue, homes};
 use thistle_lab::trace::Trace;
 
 /// A wallet comes online this long before it pays or is paid, as a person opens it first.
@@ -94,9 +93,7 @@ impl Game {
 
     /// Where its log lies.
     pub fn homes(&self, wallet: u32) -> [Address; 3] {
-        let (part, network) = (&self.cast[&wallet], self.fleet.network().id());
-        let secret = WalletKeys::from_seed(&part.seed.0).view().derive("thistle/log", &network);
-        Keys { secret, owner: part.keys.spend, signer: None }.homes()
+        homes(WalletKeys::from_seed(&self.cast[&wallet].seed.0).view(), self.fleet.network().id())
     }
 
     /// Its inbox, and the spare one.

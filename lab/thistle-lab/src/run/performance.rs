@@ -129,7 +129,7 @@ pub fn perform(
     if let Some((dossier, closures)) = dossier.zip(closures) {
         failures.unless_failed(
             "tracing the waits",
-            unless_it_panics(|| dossier.trace(game, &closures)),
+            unless_it_panics(|| dossier.trace(game, &closures, &figures.frozen_wallets)),
         );
     }
     Ok(Measured {

@@ -6,6 +6,7 @@ use serde::Serialize;
 use thistle_fleet::{Kinds, Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
 use thistle_lab::trace::Payment;
+use thistle_money::OneTimeKey;
 use thistle_overlay::Prefix;
 use thistle_protocol::Time;
 
@@ -64,7 +65,7 @@ pub struct Figures {
     wallets_synced: usize,
     spends_reread: usize,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    frozen_wallets: Vec<Frozen>,
+    pub frozen_wallets: Vec<Frozen>,
     #[serde(flatten)]
     audit: Audited,
     faults: Vec<Blow>,
@@ -74,11 +75,13 @@ pub struct Figures {
 /// A wallet that ended with frozen coins.
 #[derive(Serialize)]
 pub struct Frozen {
-    wallet: u32,
-    amount: u64,
+    pub wallet: u32,
+    pub amount: u64,
     /// Otherwise it may still have gone by an old list of stalled cells.
-    has_synced: bool,
-    is_excused: bool,
+    pub has_synced: bool,
+    pub is_excused: bool,
+    #[serde(skip)]
+    pub coins: Vec<OneTimeKey>,
 }
 
 /// One fault, as it really struck.
@@ -116,13 +119,13 @@ pub fn record_payments(game: &Game) -> Vec<Frozen> {
     let (excuses, mut score) = (Excuses::of(game), game.score());
     score.mark_lost(&game.trace, &game.cast);
     let mut frozen = Vec::new();
-    for (mut event, amount, has_synced) in std::mem::take(&mut score.frozen_balances) {
+    for (mut event, mut wallet) in std::mem::take(&mut score.frozen_balances) {
         game.note("a wallet ended with frozen coins".to_owned());
-        if let Event::Balance { wallet, spendable, .. } = &mut event {
-            let is_excused = excuses.cover_frozen_coins(*wallet);
-            *spendable += if is_excused { amount } else { 0 };
-            frozen.push(Frozen { wallet: *wallet, amount, has_synced, is_excused });
+        wallet.is_excused = excuses.cover_frozen_coins(wallet.wallet);
+        if let (Event::Balance { spendable, .. }, true) = (&mut event, wallet.is_excused) {
+            *spendable += wallet.amount;
         }
+        frozen.push(wallet);
         game.fleet.record(event);
     }
     for (index, payment) in game.trace.payments[..score.payments.len()].iter().enumerate() {

@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use super::cast::Cast;
-use crate::wallets::{Label, Milestones};
+use super::{cast::Cast, report::Frozen};
+use crate::wallets::{Label, Milestones, Standing};
 
 use thistle_history::Event;
 use thistle_money::OneTimeKey;
@@ -21,6 +21,9 @@ pub struct Progress {
     pub due: Option<Time>,
     /// How long after that the run told the payer's thread.
     pub cued_late: Duration,
+    /// How long after its last credit the run heard of that. Until then the recipient stays online.
+    pub heard_late: Duration,
+    pub standing: Option<Box<Standing>>,
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
@@ -63,9 +66,10 @@ pub struct Score {
     pub spends_reread: usize,
     /// Each coin that a wallet has shown as received.
     pub credits: Vec<(OneTimeKey, u32)>,
-    /// The balances of wallets that ended with frozen coins, each with the amount that it leaves out,
-    /// and whether its wallet had finished its last sync.
-    pub frozen_balances: Vec<(Event, u64, bool)>,
+    /// The balances of wallets that ended with frozen coins, each with the amount that it leaves out.
+    pub frozen_balances: Vec<(Event, Frozen)>,
+    /// The stalled cells that each thread's host listed in the end.
+    pub listed: HashMap<usize, Vec<String>>,
     pub lost_threads: BTreeSet<usize>,
     /// Threads whose phones are all closed for good.
     pub threads_put_away: usize,

@@ -28,6 +28,8 @@ const MAX_GROUPS: usize = 128;
 const SEARCH: usize = 1000;
 /// A read that has no quorum after this long counts as stalled.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// In a cell that is listed as stalled, a read fails at once.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Serialize)]
 pub struct Stall {
@@ -121,6 +123,7 @@ pub async fn probe(game: &Game, client: &Client, at: Time, addresses: &[Position
             if is_lost || client.now() - at > game.patience {
                 return Some(None);
             }
+            client.sleep(RETRY_PAUSE).await;
         }
         has_stalled.then(|| Some(client.now() - at))
     };

@@ -92,6 +92,16 @@ pub struct Milestones {
     pub written_us: u64,
 }
 
+/// How a payer stood when one of its payments had been unsaved for 5 s.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub spendable: u64,
+    pub pending: u64,
+    pub frozen: u64,
+    /// How many of its log's three homes were in its host's list of stalled cells.
+    pub homes_listed: usize,
+}
+
 /// What a thread of wallets tells.
 #[derive(Serialize, Deserialize)]
 pub enum Tidings {
@@ -109,6 +119,8 @@ pub enum Tidings {
         lead: Encoded<Source>,
         milestones: Option<Milestones>,
     },
+    /// The payment with this index is taking long.
+    Stuck(usize, Standing),
     /// The spends of a `Fund` are saved.
     Funded {
         wallet: u32,
@@ -131,10 +143,14 @@ pub enum Tidings {
         pending: u64,
         frozen: u64,
         has_synced: bool,
+        /// Some of its coins, if any are frozen.
+        coins: Vec<OneTimeKey>,
     },
     Unreadable(OneTimeKey),
     /// How many of the last checks were made.
     Checked {
+        /// The thread's number, and its host's list of stalled cells after the last syncs.
+        listed: (usize, Vec<String>),
         wallets_synced: usize,
         spends_reread: usize,
     },

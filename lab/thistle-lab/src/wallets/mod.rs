@@ -12,7 +12,7 @@ mod sighting;
 pub mod spool;
 
 pub use clock::Clock;
-pub use cues::{Cue, Encoded, Label, Memo, Milestones, Tidings};
-pub use player::{cold_client, play, unless_it_panics};
+pub use cues::{Cue, Encoded, Label, Memo, Milestones, Standing, Tidings};
+pub use player::{cold_client, homes, play, unless_it_panics};
 pub use serve::serve;
 pub use sighting::{Operation, SavedSpend, Sighting};

@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     ops::ControlFlow,
     panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
     rc::Rc,
     sync::{Arc, Mutex, MutexGuard, mpsc::Sender},
     time::Duration,
@@ -16,14 +17,15 @@ use futures_util::{StreamExt, stream};
 use thistle_client::{Client, Host, Operation, Settled};
 use thistle_crypto::Hash;
 use thistle_fleet::{Sent, Usage};
-use thistle_money::{Amount, Note, OneTimeKey, TxId};
+use thistle_log::Keys;
+use thistle_money::{Address, Amount, NetworkId, Note, OneTimeKey, TxId, ViewKeys};
 use thistle_overlay::Peer;
 use thistle_protocol::Time;
 use thistle_runtime::{Driver, now};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet};
 
-use super::{Clock, Cue, Encoded, Label, Memo, Milestones, Tidings, phones::Phones};
+use super::{Clock, Cue, Encoded, Label, Memo, Milestones, Standing, Tidings, phones::Phones};
 
 /// How many wallets or spends one thread checks at once, at the end.
 const CHECKS_IN_FLIGHT: usize = 256;
@@ -33,6 +35,9 @@ const PROLOGUE_LIMIT: Duration = Duration::from_secs(120);
 const MAX_PROLOGUE_FAILURES: usize = 32;
 /// How long a wallet that is being closed may take to log and clear what it has.
 const CLOSING_LIMIT: Duration = Duration::from_secs(120);
+/// A payer tells how it stands when a payment has taken this long.
+const STUCK: Duration = Duration::from_secs(5);
+const FROZEN_COINS_TOLD: usize = 64;
 const SYNC_PAUSE: Duration = Duration::from_millis(200);
 /// Once one check has run out of time the rest get this long, or a stalled group would hold up the report
 /// for hours.
@@ -176,6 +181,12 @@ pub fn cold_client(client: &Client, seeds: &[Peer]) -> Client {
     cold
 }
 
+/// Where a wallet's log lies.
+pub fn homes(keys: &ViewKeys, network: NetworkId) -> [Address; 3] {
+    let (secret, owner) = (keys.derive("thistle/log", &network), keys.public().spend);
+    Keys { secret, owner, signer: None }.homes()
+}
+
 impl Player {
     /// Returns when it is to be measured, and breaks when it has finished.
     pub async fn obey(
@@ -257,9 +268,12 @@ impl Player {
                 Cue::ReadBack(keys) => self.saved_late.keys().get_or_insert_default().extend(keys),
                 Cue::Finish { limit, budget } => {
                     let wallets_synced = self.check_balances(&Checks::begin(limit, budget)).await;
+                    let cells =
+                        self.client.stalls().cells().iter().map(ToString::to_string).collect();
+                    let listed = (self.number, cells);
                     let saved = self.saved_late.keys().take().unwrap_or_default();
                     let spends_reread = self.read_back(saved, &Checks::begin(limit, budget)).await;
-                    self.tell(Tidings::Checked { wallets_synced, spends_reread });
+                    self.tell(Tidings::Checked { listed, wallets_synced, spends_reread });
                     return Ok(ControlFlow::Break(()));
                 }
             }
@@ -343,12 +357,23 @@ impl Player {
     async fn pay(&self, wallet: u32, holder: &Holder, label: Label, recipients: Vec<Recipient>) {
         let amount = recipients.iter().map(|recipient| recipient.amount.0).sum();
         let (mut backoff, ordered_us) = (self.client.backoff(), self.clock.run_us(now().0));
-        let Receipt { transaction: tx, outputs, mut origins, .. } = loop {
-            match holder.wallet.send(Payment { id: None, recipients: recipients.clone() }).await {
-                Ok(receipt) => break receipt,
-                Err(SendError::Busy) => backoff.wait().await,
-                Err(error) => return self.tell(Tidings::Remark(format!("a send failed: {error}"))),
+        let mut send = pin!(async {
+            loop {
+                match holder.wallet.send(Payment { id: None, recipients: recipients.clone() }).await
+                {
+                    Err(SendError::Busy) => backoff.wait().await,
+                    result => return result,
+                }
             }
+        });
+        let quick = self.client.timeout(STUCK, &mut send).await;
+        if let (None, Label::Payment(index)) = (&quick, label) {
+            self.tell(Tidings::Stuck(index, self.standing(&holder.wallet)));
+        }
+        let sent = if let Some(sent) = quick { sent } else { send.await };
+        let Receipt { transaction: tx, outputs, mut origins, .. } = match sent {
+            Ok(receipt) => receipt,
+            Err(error) => return self.tell(Tidings::Remark(format!("a send failed: {error}"))),
         };
         let at_us = self.clock.run_us(now().0);
         let milestones = self.writes.borrow_mut().remove(&tx).map(|(start, end)| Milestones {
@@ -367,6 +392,18 @@ impl Player {
                 coin: Encoded(Box::new((outputs[0], origins.remove(0)))),
             },
         });
+    }
+
+    fn standing(&self, wallet: &Wallet) -> Standing {
+        let (balance, stalls) = (wallet.balance(), self.client.stalls());
+        let homes =
+            (!stalls.is_empty()).then(|| homes(wallet.view_keys(), self.client.network().id()));
+        Standing {
+            spendable: balance.spendable.0,
+            pending: balance.pending.0,
+            frozen: balance.frozen.0,
+            homes_listed: homes.iter().flatten().filter(|it| stalls.contains(it)).count(),
+        }
     }
 
     /// Logs and clears now what a wallet that stayed open would within a minute.
@@ -424,7 +461,9 @@ impl Player {
             let balance = wallet.balance();
             // One that had no time to sync still goes by an old list of stalled cells.
             let frozen = if has_begun.get() { balance.frozen.0 } else { 0 };
+            let coins = if frozen > 0 { wallet.coins().unwrap_or_default() } else { Vec::new() };
             self.tell(Tidings::Balance {
+                coins: coins.iter().take(FROZEN_COINS_TOLD).map(|coin| coin.key).collect(),
                 wallet: number,
                 spendable: balance.spendable.0 + balance.frozen.0 - frozen,
                 pending: balance.pending.0,
@@ -440,10 +479,12 @@ impl Player {
     /// Reads saved spends, so that the history shows any that was lost.
     async fn read_back(&self, keys: Vec<OneTimeKey>, checks: &Checks) -> usize {
         let check = async |key: OneTimeKey| {
-            if checks
-                .fails(&self.client, async { while self.client.read(key).await.is_err() {} })
-                .await
-            {
+            let read = async {
+                while self.client.read(key).await.is_err() {
+                    self.client.sleep(SYNC_PAUSE).await;
+                }
+            };
+            if checks.fails(&self.client, read).await {
                 self.tell(Tidings::Unreadable(key));
             }
         };
