@@ -1,6 +1,6 @@
 //! The audit of the whole currency.
 
-use std::fmt;
+use std::{fmt, mem::take};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -149,8 +149,9 @@ impl Walker {
     pub(crate) async fn conclude(&self) -> Result<Audit, Error> {
         self.pick_settled_spends().await?;
         // A follower keeps a list of what it has yet to judge. Only tainted verdicts lapse without joining it.
-        if self.unjudged.borrow().is_some() && self.faults().is_empty() {
-            self.judge_new().await?;
+        let new = self.unjudged.borrow_mut().as_mut().map(|it| take(&mut it.leads));
+        if let Some(new) = new.filter(|_| self.faults().is_empty()) {
+            self.judge_each(new.into_iter(), false).await?;
         } else {
             self.judge_all().await?;
         }
@@ -170,14 +171,33 @@ impl Walker {
         Ok(Audit { verdict: audit.judge(), ..audit })
     }
 
-    /// Judges what has come into the cache since the last call, and at the first call all of it.
-    pub(crate) async fn judge_new(&self) -> Result<(), Error> {
-        let leads = self.unjudged.borrow_mut().as_mut().map(|it| std::mem::take(&mut it.leads));
-        let Some(leads) = leads else {
+    /// Judges what has come into the cache since the last call, and at the first call all of it. Unless this is the
+    /// last, a new transaction that lacks an ancestor is left to the next.
+    pub(crate) async fn judge_new(&self, is_last: bool) -> Result<(), Error> {
+        let is_whole = self.unverified.borrow().iter().all(|cells| cells.is_empty());
+        let lists = self.unjudged.borrow_mut().as_mut().map(|it| {
+            (it.retries(is_last || is_whole), take(&mut it.deferred), take(&mut it.leads))
+        });
+        let Some((retries, deferred, new)) = lists else {
             self.unjudged.replace(Some(Default::default()));
             self.pick_settled_spends().await?;
             return self.judge_all().await;
         };
+        if retries.is_some() {
+            self.cache_mut().begin_run();
+        }
+        let mut overdue = Vec::from_iter(deferred);
+        overdue.sort_unstable();
+        self.judge_each(retries.into_iter().flatten().chain(overdue), false).await?;
+        self.judge_each(new.into_iter(), !is_last).await
+    }
+
+    async fn judge_each(
+        &self,
+        leads: impl Iterator<Item = OneTimeKey>,
+        is_deferring: bool,
+    ) -> Result<(), Error> {
+        self.unjudged.borrow_mut().iter_mut().for_each(|it| it.is_deferring = is_deferring);
         let judge = async |lead| {
             let Some(saved) = self.cache().saved(lead)? else { return Ok(()) };
             self.judge_if_finished(lead, saved).await
@@ -222,7 +242,7 @@ impl Walker {
         }
         let tx = saved.tx;
         if let Some(transaction) = self.finished(saved)? {
-            self.judge(transaction).await?;
+            self.judge_or_defer(transaction).await?;
         } else if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
             unjudged.unfinished.insert(tx, lead);
         }

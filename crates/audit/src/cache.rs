@@ -194,6 +194,14 @@ impl Cache {
         self.read(key, |row| row.saved.clone())
     }
 
+    /// The keys of the transaction that the saved spend of `key` leads, if it leads any.
+    pub fn inputs_led_by(&self, key: OneTimeKey) -> Result<Option<Vec<OneTimeKey>>, StoreError> {
+        self.read(key, |row| {
+            let inputs = row.saved.as_ref()?.transaction.iter().flat_map(|it| &it.inputs);
+            Some(inputs.map(|input| input.key).collect())
+        })
+    }
+
     pub fn has_saved(&self, key: OneTimeKey) -> Result<bool, StoreError> {
         self.read(key, |row| row.saved.is_some())
     }

@@ -27,6 +27,8 @@ use crate::{
 
 /// Enough that a fifth of 40,000 can be silent, and all wait together. The client's window paces them.
 const MEMBERS_AT_ONCE: usize = 8192;
+/// That many keep a link of 300 Mbit/s full of pages.
+const FEWEST_AT_ONCE: usize = 128;
 /// A member that takes longer counts as silent.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A cell that does not work is asked again after this pause, since it may only be changing hands.
@@ -53,6 +55,7 @@ pub(crate) struct Part {
 
 pub(crate) struct Census {
     client: Client,
+    at_once: usize,
     pub roster: Roster,
     /// Where the members could not be learnt. These are in order, and each is made of whole zones.
     pub unknown: Vec<Prefix>,
@@ -65,11 +68,19 @@ impl Census {
     pub fn new(client: &Client) -> Self {
         Census {
             client: client.clone(),
+            at_once: MEMBERS_AT_ONCE,
             roster: Roster::new(client.network().quorum(), []),
             unknown: vec![Prefix::ROOT],
             answers: HashMap::new(),
             parts: Vec::new(),
         }
+    }
+
+    /// Has the members that are asked at once hold about `room` records, if all of them have `records` to tell.
+    /// They are asked in order of position, so a group is then heard out before the next begins.
+    pub fn pace(&mut self, records: usize, room: usize) {
+        let each = records / self.roster.live().len().max(1);
+        self.at_once = (room / each.max(1)).clamp(FEWEST_AT_ONCE, MEMBERS_AT_ONCE);
     }
 
     pub fn works(&self, part: &Part) -> bool {
@@ -113,9 +124,9 @@ impl Census {
         members: Vec<Seat>,
         ask: impl AsyncFn(&Roster, Seat) -> Option<Answer>,
     ) {
-        let Census { roster, answers, .. } = self;
+        let Census { roster, answers, at_once, .. } = self;
         let asking = stream::iter(members).map(async |seat| (seat.key, ask(roster, seat).await));
-        let mut asking = asking.buffer_unordered(MEMBERS_AT_ONCE);
+        let mut asking = asking.buffer_unordered(*at_once);
         while let Some((key, answer)) = asking.next().await {
             match answer {
                 Some(answer) => answers.insert(key, answer),

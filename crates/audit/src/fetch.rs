@@ -60,28 +60,32 @@ impl<'a> Fetch<'a> {
 
     /// Returns all that was pushed, each with its spend unless none of its listers sent it.
     pub async fn run(&self) -> impl Iterator<Item = (Agreed, Option<Compact>)> {
-        let members: BTreeMap<PublicKey, Peer> = (self.wanted.borrow().iter())
-            .flat_map(|it| it.agreed.listers.iter().map(|&peer| (peer.key, peer)))
-            .collect();
+        let mut members = BTreeMap::<PublicKey, (Peer, Vec<usize>)>::new();
+        for (index, wanted) in self.wanted.borrow().iter().enumerate() {
+            for peer in &wanted.agreed.listers {
+                members.entry(peer.key).or_insert((*peer, Vec::new())).1.push(index);
+            }
+        }
         let mut asking: FuturesUnordered<_> =
-            members.into_values().map(|peer| self.fetch_from(peer)).collect();
-        while asking.next().await.is_some() && self.lacks(|_| true) {}
+            members.values().map(|(peer, listed)| self.fetch_from(*peer, listed)).collect();
+        while asking.next().await.is_some() && self.lacks(0..self.len()) {}
         drop(asking);
         self.wanted.take().into_iter().map(|it| (it.agreed, it.spend))
     }
 
-    fn lacks(&self, counts: impl Fn(&Agreed) -> bool) -> bool {
-        self.wanted.borrow().iter().any(|it| it.spend.is_none() && counts(&it.agreed))
+    fn lacks(&self, mut places: impl Iterator<Item = usize>) -> bool {
+        let wanted = self.wanted.borrow();
+        places.any(|index| wanted[index].spend.is_none())
     }
 
-    /// Ends once all that `peer` listed has come, or it has failed to send something.
-    async fn fetch_from(&self, peer: Peer) {
+    /// Ends once all that `peer` listed has come, or it has failed to send something. Those are places in `wanted`.
+    async fn fetch_from(&self, peer: Peer, listed: &[usize]) {
         if self.late.borrow().contains(&peer.key) {
             self.client.sleep(PATIENCE).await;
         }
         let mut refusals = 0;
-        while self.lacks(|it| it.listers.contains(&peer)) && refusals < MAX_REFUSALS {
-            let (indices, keys) = self.claim(peer);
+        while self.lacks(listed.iter().copied()) && refusals < MAX_REFUSALS {
+            let (indices, keys) = self.claim(listed);
             if keys.is_empty() {
                 self.client.sleep(RETRY_PAUSE).await;
                 continue;
@@ -109,19 +113,15 @@ impl<'a> Fetch<'a> {
         }
     }
 
-    /// The next spends to ask `peer` for: their places in `wanted`, and their keys.
-    fn claim(&self, peer: Peer) -> (Vec<usize>, Vec<OneTimeKey>) {
-        let now = self.client.now();
-        let is_open =
-            |it: &Wanted| it.spend.is_none() && it.due <= now && it.agreed.listers.contains(&peer);
-        let mut wanted = self.wanted.borrow_mut();
-        let open = wanted.iter_mut().enumerate().filter(|(_, it)| is_open(it));
-        open.take(MAX_FETCHED_SPENDS)
-            .map(|(index, it)| {
-                it.due = now + PATIENCE;
-                (index, it.agreed.key)
-            })
-            .unzip()
+    /// The next of the `listed` spends to ask for: their places in `wanted`, and their keys.
+    fn claim(&self, listed: &[usize]) -> (Vec<usize>, Vec<OneTimeKey>) {
+        let (now, mut wanted) = (self.client.now(), self.wanted.borrow_mut());
+        let claim = |&index: &usize| {
+            let it = Some(&mut wanted[index]).filter(|it| it.spend.is_none() && it.due <= now)?;
+            it.due = now + PATIENCE;
+            Some((index, it.agreed.key))
+        };
+        listed.iter().filter_map(claim).take(MAX_FETCHED_SPENDS).unzip()
     }
 
     /// Keeps `spend` if it is the one that was listed, and says whether it is.

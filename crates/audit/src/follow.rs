@@ -3,7 +3,13 @@
 //! In each round every member tells what it has marked since the last. Fetches and single reads run beside
 //! that, and then the new transactions are traced as far as their first judged ancestors.
 
-use std::{cell::RefCell, collections::BTreeSet, convert::Infallible, fmt, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    convert::Infallible,
+    fmt,
+    time::Duration,
+};
 
 use futures_util::future::try_join;
 use serde::Serialize;
@@ -20,7 +26,7 @@ use crate::{
     health::some_of,
     listing::Reports,
     reader::READ_WINDOW,
-    sightings::{Sightings, worth_reading},
+    sightings::{MAX_OPEN_REPORTS, Sightings, worth_reading},
     sweep::Doubtful,
     walker::beside,
 };
@@ -81,6 +87,8 @@ struct Follower<'a> {
     walker: &'a Walker,
     feeds: RefCell<Feeds>,
     sightings: RefCell<Sightings>,
+    /// How many records members have told of in this round.
+    told: Cell<usize>,
     /// Records that a majority has told of, until they make a batch.
     agreed: RefCell<Vec<Reports>>,
     fetches: Chores<Vec<Reports>>,
@@ -105,6 +113,7 @@ impl Walker {
             walker: self,
             feeds: RefCell::default(),
             sightings: RefCell::default(),
+            told: Cell::new(0),
             agreed: RefCell::default(),
             fetches: Chores::new(BATCHES_AT_ONCE),
             fetched: RefCell::default(),
@@ -139,11 +148,11 @@ impl Follower<'_> {
     async fn round(&self, census: &mut Census, is_last: bool) -> Result<Round, Error> {
         let (walker, round) = (self.walker, self.feeds.borrow().round());
         let start = walker.client.now();
-        walker.cache_mut().begin_run();
         walker.unverified.replace(Some(BTreeSet::new()));
         // Nothing is read in a zone once the round has given it up, as it will for these.
         let retries = self.retries.take().into_iter().chain(walker.missed_settles.take());
         retries.for_each(|doubtful| self.reads.add(doubtful));
+        census.pace(self.told.take(), MAX_OPEN_REPORTS / 2);
         census.take(async |roster, seat| self.hear(roster, seat).await).await;
 
         let Behind { to_sweep, out_of_reach } = self.feeds.borrow().behind(census);
@@ -166,7 +175,7 @@ impl Follower<'_> {
         if is_last {
             self.reads.until_fewer_than(1).await;
         }
-        walker.judge_new().await?;
+        walker.judge_new(is_last).await?;
         for (key, _) in self.unread.borrow().iter() {
             walker.give_up_on(walker.client.likely_zone(position_of(&key.address())));
         }
@@ -195,6 +204,7 @@ impl Follower<'_> {
             self.feeds.borrow_mut().note(seat.key, &page);
             let mut agreed = self.agreed.borrow_mut();
             for record in page.records.into_iter().flatten().take(MAX_PAGE_ENTRIES) {
+                self.told.update(|count| count + 1);
                 agreed.extend(self.sightings.borrow_mut().add(roster, round, seat.peer(), record));
                 if agreed.len() == BATCH {
                     self.fetches.add(std::mem::take(&mut agreed));

@@ -39,11 +39,21 @@ enum Payer {
     Unjudged(Transaction),
     Nobody(Cause),
     OutOfReach,
+    /// The next round should tell.
+    Later,
 }
 
 impl Walker {
     /// Judges a transaction whose spends are all saved, and each of its ancestors that has no verdict yet.
     pub(crate) async fn judge(&self, transaction: Transaction) -> Result<Verdict, Error> {
+        Ok(self.judge_or_defer(transaction).await?.expect("only a follower defers"))
+    }
+
+    /// The same. `None` if it is deferred, with the ancestors that lead to a missing one.
+    pub(crate) async fn judge_or_defer(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Option<Verdict>, Error> {
         let mut frame = Frame::new(transaction);
         let mut descendants: Vec<Frame> = Vec::new();
         let mut on_path = BTreeSet::from([frame.lead]);
@@ -54,6 +64,13 @@ impl Walker {
                 Some(input) => match self.claim(&input, frame.lead, &on_path).await? {
                     Payer::Judged(verdict) => verdict,
                     Payer::OutOfReach => Verdict::Unverified,
+                    Payer::Later => {
+                        self.unjudged
+                            .borrow_mut()
+                            .iter_mut()
+                            .for_each(|it| it.deferred.extend(&on_path));
+                        return Ok(None);
+                    }
                     Payer::Nobody(cause) => {
                         self.blame(input.key, cause);
                         Verdict::Tainted
@@ -79,11 +96,11 @@ impl Walker {
                         if frame.verdict != Verdict::Unverified {
                             self.count(|progress| progress.transactions_checked += 1);
                         } else if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
-                            unjudged.leads.push(frame.lead);
+                            unjudged.unverified.push(frame.lead);
                         }
                     }
                     on_path.remove(&frame.lead);
-                    let Some(child) = descendants.pop() else { return Ok(frame.verdict) };
+                    let Some(child) = descendants.pop() else { return Ok(Some(frame.verdict)) };
                     std::mem::replace(&mut frame, child).verdict
                 }
             };
@@ -99,7 +116,7 @@ impl Walker {
         on_path: &BTreeSet<OneTimeKey>,
     ) -> Result<Payer, Error> {
         let payer = self.unless_unverified(self.payer(input).await)?.unwrap_or(Payer::OutOfReach);
-        if !matches!(payer, Payer::Nobody(_) | Payer::OutOfReach) {
+        if !matches!(payer, Payer::Nobody(_) | Payer::OutOfReach | Payer::Later) {
             self.cache_mut().put_spender(input.source, input.index, lead)?;
         }
         let is_cycle = matches!(input.source, Source::Lead(parent) if on_path.contains(&parent));
@@ -114,6 +131,9 @@ impl Walker {
                 Payer::Nobody(Cause::NotInGenesis)
             });
         };
+        if self.must_wait(input, parent)? {
+            return Ok(Payer::Later);
+        }
         let (tx, transaction) =
             match self.require(parent, async || self.parent_of(input.key).await).await? {
                 Some(Saved { tx, transaction: Some(transaction) })
@@ -146,6 +166,22 @@ impl Walker {
             return Ok(Payer::Nobody(Cause::ParentUnsettled { parent }));
         }
         Ok(verdict.map_or(Payer::Unjudged(transaction), Payer::Judged))
+    }
+
+    /// Whether a follower may defer, and lacks something of the transaction that `parent` leads.
+    fn must_wait(&self, input: &Input, parent: OneTimeKey) -> Result<bool, StoreError> {
+        match &*self.unjudged.borrow() {
+            Some(it) if it.is_deferring && it.deferred.contains(&parent) => return Ok(true),
+            Some(it) if it.is_deferring => {}
+            _ => return Ok(false),
+        }
+        let (cache, mut lacks) = (self.cache(), false);
+        let Some(keys) = cache.inputs_led_by(parent)? else { return Ok(true) };
+        let needs_settles = cache.is_after_settles(input.key)?;
+        for key in keys {
+            lacks |= !cache.has_saved(key)? || needs_settles && cache.settled(key)?.is_none();
+        }
+        Ok(lacks)
     }
 
     /// The transaction that `saved` leads, if the cache holds a spend of it for every other input too.

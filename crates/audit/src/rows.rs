@@ -2,9 +2,10 @@
 //!
 //! A spend is asked about a dozen times on its way to a verdict. That costs the store one look-up and a write or two.
 
-use std::{collections::HashMap, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use thistle_money::{OneTimeKey, TxId};
 use thistle_store::{Store, StoreError, StoreExt, Table, decode};
 

@@ -1,7 +1,8 @@
 //! Gathers what single members tell of a record, until a majority of its group has told the same.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
+use foldhash::HashMap;
 use thistle_crypto::PublicKey;
 use thistle_money::{OneTimeKey, TxId};
 use thistle_overlay::{Peer, Roster};
@@ -14,7 +15,7 @@ use crate::listing::Reports;
 const LONE_READS: usize = 16;
 
 /// The reports that no majority has agreed with yet. Each takes up to 400 bytes.
-const MAX_OPEN_REPORTS: usize = 400_000;
+pub(crate) const MAX_OPEN_REPORTS: usize = 400_000;
 
 struct Sighting {
     round: u64,
@@ -44,7 +45,8 @@ impl Sightings {
         let (reports, digest) = (sighting.reports.as_mut()?, record.digest);
         let before = reports.len();
         reports.retain(|(peer, _)| peer.key != from.key);
-        reports.reserve_exact(1);
+        // A record that one liar makes up takes the room of one report.
+        reports.reserve_exact(if reports.len() == 2 { 3 } else { 1 });
         reports.push((from, record));
         self.open_reports += reports.len() - before;
         let is_agreed = |reports: &Reports| {
@@ -94,7 +96,7 @@ impl Sightings {
 
 /// Those of `open` that deserve a read of their own, and the rest.
 pub(crate) fn worth_reading(roster: &Roster, open: Vec<Reports>) -> (Vec<Reports>, Vec<Reports>) {
-    let mut reads = HashMap::<_, usize>::new();
+    let mut reads = HashMap::<_, usize>::default();
     open.into_iter().partition(|reports| {
         of_group(roster, reports).len() >= roster.quorum().witnesses()
             || reports.iter().any(|(peer, _)| {

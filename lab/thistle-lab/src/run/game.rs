@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -44,6 +45,8 @@ pub struct Game {
     pub patience: Duration,
     pub limit: Limit,
     pub failures: Failures,
+    /// Those that did not answer at the start, and were left out.
+    pub absent_sites: Vec<SocketAddr>,
     /// Those of an up-to-date network file. The fleet can be too busy to ask in time for a cue.
     pub seeds: Mutex<Vec<Peer>>,
     pub saved: Arc<Saved>,

@@ -258,13 +258,11 @@ pub fn run(args: &Args) -> Result<Report> {
     say(format_args!("{nodes} nodes are sealed; playing {} payments", trace.payments.len()));
     let shared = wallet_sites.into_iter().map(|site| (site, threads));
     let sites = shared.chain(busy_sites.into_iter().map(|site| (site, 1))).collect();
-    let company = Company { cast, threads, sites, real, flood_cores };
+    let company = Company { cast, threads, sites, absent_sites, real, flood_cores };
     let measured = play(args, trace, company, &fleet, &scribe, (limit, dossier.as_ref()));
     fleet.stop();
     let written = scribe.finish();
-    let measured = Measured { absent_sites, ..measured? };
-    // The check of a large history takes many minutes, and could run out of memory.
-    dossier.iter().try_for_each(|it| it.write("unchecked.json", [&measured]))?;
+    let measured = measured?;
     written?;
     say(format_args!("checking the history"));
     let mut verdict = check_lines(crate::open(history)?)?;
@@ -284,6 +282,7 @@ struct Company {
     threads: usize,
     /// Each with its number of threads.
     sites: Vec<(SocketAddr, usize)>,
+    absent_sites: Vec<SocketAddr>,
     real: Option<RealWallets>,
     flood_cores: Option<CpuSet>,
 }
@@ -291,7 +290,7 @@ struct Company {
 fn play(
     args: &Args,
     trace: Trace,
-    Company { cast, threads, sites, real, flood_cores }: Company,
+    Company { cast, threads, sites, absent_sites, real, flood_cores }: Company,
     fleet: &Fleet,
     scribe: &Scribe,
     (limit, dossier): (Limit, Option<&Dossier>),
@@ -332,6 +331,7 @@ fn play(
         patience: Duration::from_secs(args.patience_s),
         limit,
         failures,
+        absent_sites,
         seeds: fleet.current_network().seeds.into(),
         saved: Arc::clone(&scribe.saved),
         troupe,

@@ -126,19 +126,18 @@ pub fn perform(
     let frozen = report::record_payments(game);
     let course = Course::of(game, &game.score(), &marks, series, &blows);
     let figures = Figures::of(game, &costs, blows, (audit, frozen));
-    if let Some((dossier, closures)) = dossier.zip(closures) {
-        failures.unless_failed(
-            "tracing the waits",
-            unless_it_panics(|| dossier.trace(game, &closures, &figures.frozen_wallets)),
-        );
+    let (absent_sites, failures) = (game.absent_sites.clone(), failures.all());
+    let mut measured = Measured { failures, absent_sites, figures, course, real_wallets };
+    if let Some(dossier) = dossier {
+        // What follows takes many minutes after a large run, and could run out of memory.
+        game.failures
+            .unless_failed("writing the figures", dossier.write("unchecked.json", [&measured]));
+        let (closures, frozen) = (closures.unwrap_or_default(), &measured.figures.frozen_wallets);
+        let traced = unless_it_panics(|| dossier.trace(game, &closures, frozen));
+        game.failures.unless_failed("tracing the waits", traced);
     }
-    Ok(Measured {
-        failures: failures.all(),
-        absent_sites: Vec::new(),
-        figures,
-        course,
-        real_wallets,
-    })
+    measured.failures = game.failures.all();
+    Ok(measured)
 }
 
 fn order_checks(game: &Game, budget: Option<Duration>) {
