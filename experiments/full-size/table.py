@@ -1,4 +1,4 @@
-"""Prints the target's table from what `thistle-lab run` wrote: its report, or its log's `unchecked` line."""
+"""Prints the target's table from what `thistle-lab run` wrote: its report, or a file of `--out`."""
 
 import json
 import sys
@@ -7,11 +7,7 @@ from typing import Any
 
 def read(path: str) -> dict[str, Any]:
     with open(path) as file:
-        line = [it for it in file if it.startswith("{") or "unchecked: " in it][-1]
-    if line.startswith("{"):
-        return dict(json.loads(line))
-    figures, course, _ = json.loads(line.split("unchecked: ", 1)[1])
-    return {**figures, **course}
+        return dict(json.loads([it for it in file if it.startswith("{")][-1]))
 
 
 def row(stage: dict[str, Any]) -> list[Any]:
@@ -32,6 +28,7 @@ def row(stage: dict[str, Any]) -> list[Any]:
         nodes["machines"]["busy"][0],
         stage["per_payment"]["messages"],
         round((stage["threads"][0]["late_ms"] or {}).get("p99", 0)),
+        round((stage.get("heard_late_ms") or {}).get("p99", 0)),
     ]
 
 
@@ -41,23 +38,28 @@ def main() -> None:
         "Stage,Final a second,p50,p99,p99.9,p99 within the premise,Longest within it,Unfinished,"
         "p99 with those,"
         "Cells beyond it %,Cells stalled %,Backlog clears s,Running nodes evicted,"
-        "A node's core %,Median machine %,Messages,Latest thread's p99"
+        "A node's core %,Median machine %,Messages,Latest thread's p99,Heard late: p99"
     ).split(",")
     for cells in [names, ["---"] * len(names), *map(row, report["stages"])]:
         print("|", " | ".join(map(str, cells)), "|")
     print()
     for name in (
         "violations",
+        "failures",
+        "absent_sites",
         "burn_s_max",
         "repair_s_max",
         "running_evicted",
         "node_rss_mib_max",
         "node_rss_mib_mean",
         "node_own_mib_max",
+        "largest_nodes",
         "audit",
+        "audit_cost",
         "notes",
     ):
         print(f"{name}: {json.dumps(report.get(name))}")
+    print("audit rounds, s:", *(round(it["took_ms"] / 1000) for it in report.get("audit_rounds", [])))
 
 
 if __name__ == "__main__":

@@ -149,7 +149,9 @@ impl Walker {
     pub(crate) async fn conclude(&self) -> Result<Audit, Error> {
         self.pick_settled_spends().await?;
         // A follower keeps a list of what it has yet to judge. Only tainted verdicts lapse without joining it.
-        let new = self.unjudged.borrow_mut().as_mut().map(|it| take(&mut it.leads));
+        let new = (self.unjudged.borrow_mut().as_mut())
+            .map(|it| [take(&mut it.unverified), take(&mut it.leads)].concat());
+        new.iter().for_each(|_| self.cache_mut().begin_run());
         if let Some(new) = new.filter(|_| self.faults().is_empty()) {
             self.judge_each(new.into_iter(), false).await?;
         } else {
@@ -175,9 +177,11 @@ impl Walker {
     /// last, a new transaction that lacks an ancestor is left to the next.
     pub(crate) async fn judge_new(&self, is_last: bool) -> Result<(), Error> {
         let is_whole = self.unverified.borrow().iter().all(|cells| cells.is_empty());
-        let lists = self.unjudged.borrow_mut().as_mut().map(|it| {
-            (it.retries(is_last || is_whole), take(&mut it.deferred), take(&mut it.leads))
-        });
+        let lists = self
+            .unjudged
+            .borrow_mut()
+            .as_mut()
+            .map(|it| (it.retries(is_whole), take(&mut it.deferred), take(&mut it.leads)));
         let Some((retries, deferred, new)) = lists else {
             self.unjudged.replace(Some(Default::default()));
             self.pick_settled_spends().await?;

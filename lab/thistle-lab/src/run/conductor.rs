@@ -16,7 +16,7 @@ use thistle_wallet::MAX_RECIPIENTS;
 use super::{
     cheat,
     game::{Game, LEAD},
-    report::Frozen,
+    report::{Frozen, seconds},
     score::total,
     witness::Errand,
 };
@@ -262,8 +262,14 @@ impl Conductor<'_> {
                 let event = score.balance_event(&game.trace, wallet, spendable, pending);
                 score.wallets_checked += 1;
                 if frozen > 0 {
-                    let frozen =
-                        Frozen { wallet, amount: frozen, has_synced, is_excused: false, coins };
+                    let frozen = Frozen {
+                        wallet,
+                        amount: frozen,
+                        at_s: seconds(game.start, now()),
+                        has_synced,
+                        is_excused: false,
+                        coins,
+                    };
                     score.frozen_balances.push((event, frozen));
                 } else {
                     game.fleet.record(event);

@@ -77,6 +77,8 @@ pub struct Figures {
 pub struct Frozen {
     pub wallet: u32,
     pub amount: u64,
+    /// When it told its balance.
+    pub at_s: f64,
     /// Otherwise it may still have gone by an old list of stalled cells.
     pub has_synced: bool,
     pub is_excused: bool,
