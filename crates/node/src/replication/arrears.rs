@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use thistle_crypto::PublicKey;
-use thistle_overlay::Cell;
+use thistle_crypto::{Hash, PublicKey};
+use thistle_money::Address;
+use thistle_overlay::{Cell, Position};
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
 use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
 use thistle_protocol::{Time, position_of};
@@ -56,8 +57,18 @@ impl Arrears {
         self.0.get(peer).into_iter().flatten()
     }
 
+    /// A hearing asks this of every cell in each turn, so it jumps over the cell's gaps.
     pub fn any_in(&self, peer: &PublicKey, cell: Cell) -> bool {
-        self.of(peer).any(|(key, _)| cell.contains(position_of(&key.address)))
+        let Some(listed) = self.0.get(peer) else { return false };
+        let mut from = Some(cell.first());
+        while let Some((key, _)) = from.and_then(|at| listed.range(first_key(at)..).next()) {
+            let position = position_of(&key.address);
+            if cell.contains(position) {
+                return true;
+            }
+            from = cell.next_from(position);
+        }
+        false
     }
 
     /// From where a restart must read `peer`'s log again.
@@ -112,6 +123,12 @@ impl Arrears {
     }
 }
 
+fn first_key(position: Position) -> Key {
+    let mut address = Address(Hash::default());
+    address.0.0[..8].copy_from_slice(&position.0.to_be_bytes());
+    Key { address, kind: Kind::Spend }
+}
+
 pub(super) fn is_in(cells: &[Cell], key: &Key) -> bool {
     cells.iter().any(|cell| cell.contains(position_of(&key.address)))
 }
@@ -164,5 +181,29 @@ impl Rounds {
     /// When the round began that must fetch now.
     pub fn end(&mut self, now: Time) -> Option<Time> {
         self.under_way.take_if(|(_, fetch_at)| *fetch_at <= now).map(|(began_at, _)| began_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+
+    use super::*;
+
+    #[test]
+    fn jumping_over_a_cells_gaps_misses_no_entry() {
+        let (peer, mut arrears) = (PublicKey([1; 32]), Arrears::default());
+        let random = |tag, number: u32| Position::of(&hash(tag, &number)).0;
+        for number in 0..24 {
+            // Every other one is the very first key of a cell.
+            let position = Position(random("entry", number) & (u64::MAX << (number % 2 * 56)));
+            let entry = Entry { key: first_key(position), version: Version::Fixed };
+            arrears.add(Time(0), peer, 0, &entry);
+            for cell in (0..500).map(|it| Cell::new(random("mask", it) << 56, random("value", it)))
+            {
+                let is_inside = |(key, _)| is_in(&[cell], key);
+                assert_eq!(arrears.any_in(&peer, cell), arrears.of(&peer).any(is_inside));
+            }
+        }
     }
 }

@@ -15,6 +15,7 @@ use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Table, UserK
 use super::diagnosis;
 use super::key::Key;
 use super::parity::{Name, Parity};
+use super::small_tables::SmallTables;
 use super::spare;
 use crate::StoreError;
 
@@ -24,6 +25,7 @@ pub struct Files {
     runs: Vec<Vec<Table>>,
     pub unmerged_flushes: usize,
     pub parity: Arc<Parity>,
+    small_tables: SmallTables,
 }
 
 /// The newest [`Files`].
@@ -77,7 +79,12 @@ impl Files {
     fn of(tree: &AnyTree, parity: Arc<Parity>) -> Self {
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
-        Self { runs: runs.collect(), unmerged_flushes: version.l0().run_count(), parity }
+        Self {
+            runs: runs.collect(),
+            unmerged_flushes: version.l0().run_count(),
+            parity,
+            small_tables: SmallTables::default(),
+        }
     }
 
     pub fn names(&self) -> BTreeSet<Name> {
@@ -154,6 +161,22 @@ impl Files {
 
     /// The records of `first`'s table from `first` on, in order.
     pub fn from(&self, first: &Key) -> Result<Records<'_>, StoreError> {
+        let writes = || {
+            let mut all = self.seek(&Key::new(first.table(), &[])).ok()?;
+            Some(std::iter::from_fn(move || all.next_write().transpose()))
+        };
+        let Some(rows) = self.small_tables.scan(first.table(), writes) else {
+            return self.seek(first);
+        };
+        let start = rows.partition_point(|row| *row.key.user_key < *first.bytes());
+        let run = rows.get(start).cloned().map(|head| {
+            let rest = (start + 1..rows.len()).map(move |at| Ok(rows[at].clone()));
+            (head, Box::new(rest) as Rest)
+        });
+        Ok(Records { runs: Vec::from_iter(run) })
+    }
+
+    fn seek(&self, first: &Key) -> Result<Records<'_>, StoreError> {
         let range = UserKey::from(first.bytes())..UserKey::from(first.table_end());
         let mut records = Records { runs: Vec::new() };
         for files in self.reaching(first.bytes()) {
@@ -179,24 +202,30 @@ pub struct Records<'a> {
 impl Records<'_> {
     pub fn next(&mut self) -> Result<Option<KvPair>, StoreError> {
         loop {
-            // Of equal keys, this takes the first.
-            let heads = self.runs.iter().map(|(head, _)| head);
-            let Some(newest) = heads.min_by_key(|head| &*head.key.user_key).cloned() else {
-                return Ok(None);
-            };
-            let mut index = 0;
-            while let Some((head, rest)) = self.runs.get_mut(index) {
-                if head.key.user_key != newest.key.user_key {
-                    index += 1;
-                } else if let Some(next) = rest.next().transpose()? {
-                    *head = next;
-                } else {
-                    drop(self.runs.remove(index));
-                }
-            }
-            if !newest.is_tombstone() {
-                return Ok(Some((newest.key.user_key, newest.value)));
+            match self.next_write()? {
+                Some(write) if write.is_tombstone() => {}
+                write => return Ok(write.map(|it| (it.key.user_key, it.value))),
             }
         }
+    }
+
+    /// The newest write of the next key.
+    fn next_write(&mut self) -> Result<Option<InternalValue>, StoreError> {
+        // Of equal keys, this takes the first.
+        let heads = self.runs.iter().map(|(head, _)| head);
+        let Some(newest) = heads.min_by_key(|head| &*head.key.user_key).cloned() else {
+            return Ok(None);
+        };
+        let mut index = 0;
+        while let Some((head, rest)) = self.runs.get_mut(index) {
+            if head.key.user_key != newest.key.user_key {
+                index += 1;
+            } else if let Some(next) = rest.next().transpose()? {
+                *head = next;
+            } else {
+                drop(self.runs.remove(index));
+            }
+        }
+        Ok(Some(newest))
     }
 }

@@ -33,6 +33,7 @@ mod progress;
 mod recent;
 mod scan;
 mod scrub;
+mod small_tables;
 mod spare;
 mod strays;
 mod stripe;
