@@ -40,10 +40,6 @@ impl Key {
         Table(self.bytes[1])
     }
 
-    pub fn table(&self) -> Table {
-        Table(self.bytes[1])
-    }
-
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }

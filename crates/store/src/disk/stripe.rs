@@ -14,8 +14,8 @@ pub const STRIPE_BYTES: usize = 256 * PAGE_BYTES;
 const SPARE_PAGES: usize = 4;
 
 /// The quick engine keeps 8 MiB of tables for good. So a process takes to it only once it has protected so many
-/// bytes in so short a time, which costs the plain one about as long as making those tables.
-const BUSY: (usize, Duration) = (16 << 20, Duration::from_secs(60));
+/// bytes in so short a time, as it does in a repair or a long rush.
+const BUSY: (usize, Duration) = (64 << 20, Duration::from_secs(60));
 
 static DEMAND: LazyLock<Mutex<Demand>> =
     LazyLock::new(|| Demand { since: Instant::now(), bytes: 0 }.into());
@@ -118,7 +118,7 @@ mod tests {
             })
         };
         assert!(!is_busy_after(1000, 10));
-        assert!(is_busy_after(16, 4));
+        assert!(is_busy_after(64, 1));
         assert!(is_busy_after(2, 1000));
     }
 }
