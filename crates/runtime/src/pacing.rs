@@ -28,6 +28,12 @@ const LONGEST_SYNC_SPACING: Duration = Duration::from_millis(100);
 const NEGLIGIBLE_DISK_WAIT: Duration = Duration::from_micros(750);
 /// One long stall must not slow the syncs after it.
 const LONGEST_DISK_WAIT: Duration = Duration::from_millis(16);
+/// A disk that is held back all the same takes longer than that for one sync, so nobody would pause at all. A process
+/// therefore spends only one part in so many of its time in such waits, and the queue shrinks however long it is.
+const TIME_PER_DISK_WAIT: u32 = 2;
+/// No sync counts for more than the first, and so much may be saved up, that one long stall brings no pause.
+const LONGEST_COUNTED_WAIT: Duration = Duration::from_millis(250);
+const SAVED_REST: Duration = LONGEST_COUNTED_WAIT;
 /// Turns that may follow each other at once. One payment takes about 15 at each of its nodes.
 const BURST_TURNS: u32 = 32;
 /// Of which so many sync.
@@ -61,6 +67,8 @@ pub(crate) struct Pacing {
     quickest_sync: Option<Duration>,
     /// A moving average, for one sync.
     usual_disk_wait: Duration,
+    /// When it has rested for its waits so far.
+    rested_at: Time,
 }
 
 impl Pacing {
@@ -80,12 +88,13 @@ impl Pacing {
             fullness: 0,
             quickest_sync: None,
             usual_disk_wait: Duration::ZERO,
+            rested_at: Time(0),
         }
     }
 
     /// How long to sleep before the next turn.
     pub fn pause(&self, now: Time) -> Duration {
-        self.next_turn - now
+        self.next_turn.max(self.rested_at) - now
     }
 
     /// Counts a turn, and how long its `sync` took if it had one.
@@ -96,7 +105,7 @@ impl Pacing {
         sync: Option<Duration>,
         gauges: &impl Gauges,
     ) {
-        sync.into_iter().for_each(|took| self.note_sync(took));
+        sync.into_iter().for_each(|took| self.note_sync(start, took));
         let sync_spacing = self.sync_spacing();
         self.turns = (self.turns + 1) % TURNS_PER_LOOK;
         if self.turns.is_multiple_of(TURNS_PER_SAMPLE) {
@@ -124,11 +133,14 @@ impl Pacing {
         }
     }
 
-    fn note_sync(&mut self, took: Duration) {
+    fn note_sync(&mut self, start: Time, took: Duration) {
         let quickest = self.quickest_sync.map_or(took, |old| took.min(old + old / 4096));
         let wait = (took - quickest).min(LONGEST_DISK_WAIT);
         self.quickest_sync = Some(quickest);
         self.usual_disk_wait = (self.usual_disk_wait * 7 + wait) / 8;
+        let earliest = Time(start.0.saturating_sub(SAVED_REST.as_micros() as u64));
+        self.rested_at = self.rested_at.clamp(earliest, start)
+            + (took - quickest).min(LONGEST_COUNTED_WAIT) * TIME_PER_DISK_WAIT;
     }
 
     /// The spacing that the disk calls for.
@@ -232,6 +244,47 @@ mod tests {
         assert_eq!(last_pause(gap, 1, 40), LONGEST_SYNC_SPACING - gap);
         assert_eq!(last_pause(gap, 6, 6), Duration::ZERO);
         assert_eq!(last_pause(Duration::from_millis(50), 1, 6), Duration::ZERO);
+    }
+
+    /// 200 busy nodes share a disk that takes 5 ms for a sync, or 130 while over 150 of them wait for it.
+    /// They all begin at once. Gives the share of their syncs that were slow in the last 5 s of 10.
+    fn slow_percent_after_a_jam() -> usize {
+        let (start, ms) = (Time(1 << 30), Duration::from_millis);
+        let node = |number| {
+            let mut pacing = Pacing::new(Role::Node);
+            pacing.note_turn(start, 1, Some(ms(1)), &After(0, None));
+            (start + ms(number), start + ms(130), pacing)
+        };
+        let (mut nodes, mut late) = (Vec::from_iter((0..200).map(node)), Vec::new());
+        loop {
+            let now = nodes.iter().map(|(next_turn, ..)| *next_turn).min().unwrap();
+            if now > start + ms(10_000) {
+                return 100 * late.iter().filter(|took| **took > ms(5)).count() / late.len();
+            }
+            let waiting = nodes.iter().filter(|(_, synced_at, _)| *synced_at > now).count();
+            let took = ms(if waiting > 150 { 130 } else { 5 });
+            let (next_turn, synced_at, pacing) = nodes.iter_mut().find(|it| it.0 == now).unwrap();
+            pacing.note_turn(now, 1, Some(took), &After(0, None));
+            *synced_at = now + took;
+            *next_turn = *synced_at + pacing.pause(*synced_at);
+            late.extend((now > start + ms(5000)).then_some(took));
+        }
+    }
+
+    #[test]
+    fn a_jam_at_a_shared_disk_ends_even_if_each_sync_outlasts_the_longest_spacing() {
+        assert_eq!(slow_percent_after_a_jam(), 0);
+    }
+
+    #[test]
+    fn one_long_stall_brings_no_pause() {
+        let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
+        for took in [1, 1, 150, 1000, 1, 1, 250, 1000, 30_000, 1].map(Duration::from_millis) {
+            now = now + Duration::from_secs(1);
+            pacing.note_turn(now, 1, Some(took), &After(0, None));
+            now = now + took;
+            assert_eq!(pacing.pause(now), Duration::ZERO, "{took:?}");
+        }
     }
 
     #[test]
