@@ -152,7 +152,7 @@ fn serve<H: Hooks>(
 ) -> Result<Exit, DaemonError> {
     let started = Instant::now();
     directory.bind(network)?;
-    let store = directory.open_store()?.heeding_turnover();
+    let store = directory.open_store()?.growing_when_busy();
     let (mut marker, mut scrubs) = (Marker::new(directory)?, Scrubs::start(directory, &store)?);
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;

@@ -21,6 +21,8 @@ use crate::frame::{self, Sealed};
 /// Padding doubles the file from the first figure up to the second, so small stores stay small.
 const LEAST_PADDING_BYTES: u64 = 16 << 10;
 const MOST_PADDING_BYTES: u64 = 256 << 10;
+/// None follows a frame of this size. It would double the bytes of a bulk write, and serve few syncs.
+const LONG_FRAME_BYTES: usize = 32 << 10;
 static PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// More frames than both journals can hold. It only saves checksums in the search beyond a gap.
@@ -258,7 +260,10 @@ impl Journal {
         self.used_bytes += frame_bytes as u64;
         let mut padding = 0..0;
         if self.used_bytes > self.file_bytes {
-            let padding_bytes = self.used_bytes.clamp(LEAST_PADDING_BYTES, MOST_PADDING_BYTES);
+            let padding_bytes = match frame_bytes {
+                LONG_FRAME_BYTES.. => 0,
+                _ => self.used_bytes.clamp(LEAST_PADDING_BYTES, MOST_PADDING_BYTES),
+            };
             self.file_bytes = self.used_bytes + padding_bytes;
             padding = self.used_bytes..self.file_bytes;
         }

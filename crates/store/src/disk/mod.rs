@@ -67,6 +67,10 @@ const JOURNAL_BYTES: u64 = 2 << 20;
 /// cleared before they reach the tree.
 const RUSHED_JOURNAL_BYTES: u64 = 16 << 20;
 const RUSH: Duration = Duration::from_secs(2);
+/// A flush costs its share of a merge, however small it is. So the journal of a busy node grows up to this size
+/// while it is younger than once to twice [`BUSY`], by its salt. Nodes that share a disk then flush at different times.
+const BUSY_JOURNAL_BYTES: u64 = 8 << 20;
+const BUSY: Duration = Duration::from_secs(12);
 /// The block cache. The operating system's cache does the rest, and gives way when memory is short.
 const CACHE_BYTES: u64 = 2 << 20;
 const LARGE_CACHE_BYTES: u64 = 64 << 20;
@@ -93,7 +97,7 @@ pub struct DiskStore {
     progress: Option<Progress>,
     has_kept_progress: bool,
     is_small: bool,
-    heeds_turnover: bool,
+    grows_when_busy: bool,
     /// The active journal's writes, and the unsynced ones.
     recent: Recent,
     /// The other journal's, until the tree has them.
@@ -124,11 +128,11 @@ impl DiskStore {
         Self::open_as(path.as_ref(), LARGE_CACHE_BYTES)
     }
 
-    /// Spends up to about 50 MiB more while records are deleted almost as fast as they are written, which keeps
-    /// most of those out of the tree.
+    /// Spends up to about 15 MiB more while it is busy, and so merges a quarter as often. It spends up to 50 while
+    /// records are deleted almost as fast as they are written, which keeps most of those out of the tree.
     #[must_use]
-    pub fn heeding_turnover(mut self) -> Self {
-        self.heeds_turnover = true;
+    pub fn growing_when_busy(mut self) -> Self {
+        self.grows_when_busy = true;
         self
     }
 
@@ -180,7 +184,7 @@ impl DiskStore {
             synced: checkpoint.synced,
             progress: None,
             has_kept_progress: false,
-            heeds_turnover: false,
+            grows_when_busy: false,
             is_small: cache_bytes == SMALL_CACHE_BYTES,
             recent: Recent::default(),
             flushing: Arc::default(),
@@ -285,26 +289,43 @@ impl DiskStore {
             commit.write(frame)?;
             self.head.record(self.synced)?;
         }
-        let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
-        let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
-        let is_rushed = may_grow && (!has_flushed || self.turned_at.elapsed() < RUSH);
+        let may_rush = is_in_background || (self.grows_when_busy && self.recent.has_turnover());
+        let age = self.turned_at.elapsed();
+        let is_rushed = may_rush && (!has_flushed || age < RUSH);
+        let full = if is_rushed { RUSHED_JOURNAL_BYTES } else { self.full_bytes(age) };
         let used_bytes = self.journals[self.active].used_bytes();
         let is_damaged = self.needs_checkpoint.swap(false, Ordering::Relaxed);
         if is_damaged {
             self.journals.iter_mut().for_each(Journal::suspect);
         }
         if is_damaged
-            || used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
+            || used_bytes >= full
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
         {
             // This waits for the flush before, so the other journal is free to be overwritten. The tree may
             // get the last frame before this journal does, which is as good.
             self.checkpoint()?;
-            let kept_bytes = if may_grow { used_bytes } else { full };
+            let kept_bytes = match (may_rush, self.grows_when_busy) {
+                (true, _) => used_bytes,
+                (false, true) => used_bytes.clamp(JOURNAL_BYTES, BUSY_JOURNAL_BYTES),
+                (false, false) => full,
+            };
             self.journals[self.active].reuse(2 * kept_bytes.min(RUSHED_JOURNAL_BYTES))?;
             self.turned_at = Instant::now();
         }
         Ok(())
+    }
+
+    /// The size at which a journal of this `age` is full, unless it is rushed.
+    fn full_bytes(&self, age: Duration) -> u64 {
+        let luck = (self.head.salt() % 64) as u32;
+        if self.is_small {
+            SMALL_JOURNAL_BYTES
+        } else if self.grows_when_busy && age < BUSY + BUSY * luck / 64 {
+            BUSY_JOURNAL_BYTES
+        } else {
+            JOURNAL_BYTES
+        }
     }
 
     fn finish_commit(&mut self) -> Result<(), StoreError> {
