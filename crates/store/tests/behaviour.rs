@@ -137,6 +137,37 @@ fn every_record_is_found_after_merges_and_a_restart() {
 }
 
 #[test]
+fn a_small_table_that_is_often_scanned_follows_the_model_through_flushes_and_merges() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (DiskStore::open_small(&folder).unwrap(), Model::new());
+    for round in 0..24_u8 {
+        let [added, deleted] = [round * 7 % 10, round * 3 % 10].map(|key| vec![key]);
+        store.put(Table(1), &added, vec![round]);
+        store.delete(Table(1), &deleted);
+        model.insert((1, added), vec![round]);
+        model.remove(&(1, deleted));
+        for neighbour in [0, 2].map(Table) {
+            store.put(neighbour, &[round], vec![0; 128 << 10]);
+        }
+        store.sync().unwrap();
+        assert!((0..99).all(|scan| agrees(&store, &model, 1, &[scan % 11])), "{round}");
+    }
+}
+
+#[test]
+fn a_journal_is_padded_after_a_short_frame_and_not_after_a_long_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut store, mut written) = (DiskStore::open(&folder).unwrap(), 0);
+    let mut padding_after = |bytes: usize| {
+        store.put(Table(1), &[], vec![1; bytes]);
+        store.sync().unwrap();
+        written += bytes as u64;
+        (folder.path().join("journal-0").metadata().unwrap().len() - written) >> 10
+    };
+    assert_eq!([300 << 10, 32 << 10, 100].map(&mut padding_after), [0, 0, 256]);
+}
+
+#[test]
 fn a_second_opener_is_refused_until_the_first_is_done() {
     let folder = tempfile::tempdir().unwrap();
     let first = DiskStore::open(&folder).unwrap();

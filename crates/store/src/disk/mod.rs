@@ -408,3 +408,17 @@ impl Drop for Lock {
         let _ = self.0.unlock();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_journal_that_may_grow_and_fills_quickly_takes_more_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let sizes = |store: &DiskStore| [BUSY / 2, BUSY * 2].map(|age| store.full_bytes(age));
+        let store = DiskStore::open(&folder).unwrap();
+        assert_eq!(sizes(&store), [JOURNAL_BYTES; 2]);
+        assert_eq!(sizes(&store.growing_when_busy()), [BUSY_JOURNAL_BYTES, JOURNAL_BYTES]);
+    }
+}
