@@ -168,8 +168,6 @@ impl Exchange {
             Some(spare) => spare,
             None => group.members().iter().skip(first).map(|seat| seat.key).collect(),
         };
-        let mailbox = Mailbox::default();
-        place.govern(&mailbox);
         let mut exchange = Self {
             client: client.clone(),
             address,
@@ -177,7 +175,7 @@ impl Exchange {
             reserves,
             group: Rc::new(group),
             members: Vec::new(),
-            mailbox,
+            mailbox: Mailbox::default(),
             queue,
             place: Some(place),
             routes_version: client.routes_version(),
@@ -434,7 +432,7 @@ impl Exchange {
         let count = |is_busy| self.members.iter().filter(|it| it.is_busy == Some(is_busy)).count();
         let (now, quorum) = (self.client.now(), self.client.quorum());
         if count(true) >= quorum.witnesses() {
-            self.queue.refused(now);
+            self.queue.halve(now);
         } else if count(false) >= quorum.majority() && self.place.take().is_some() {
             self.queue.served(&self.client, self.started);
             self.comeback = None;

@@ -497,9 +497,7 @@ impl Links {
             }
             if self.call(id).mailbox.is_none() {
                 self.forget(id);
-            } else if is_held
-                || self.call(id).mailbox.as_ref().is_some_and(|it| !it.may_repeat(now))
-            {
+            } else if is_held {
                 self.wait(now, id);
             } else {
                 self.send(now, id);

@@ -6,10 +6,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use thistle_overlay::GroupId;
-use thistle_protocol::{Reply, Time};
+use thistle_protocol::Reply;
 
 use crate::Rank;
-use crate::queues::Queue;
 
 /// What one call may have unread. Only a flood comes near it, and that leaves the other members their room.
 const UNREAD_BYTES: usize = 4 << 20;
@@ -26,8 +25,6 @@ struct Unread {
     bytes_by_call: BTreeMap<u64, usize>,
     waker: Option<Waker>,
     rank: Rank,
-    /// The operation's queue, and the number of its place there.
-    place: Option<(Rc<Queue>, u64)>,
 }
 
 /// Where the replies to one operation's calls wait for it.
@@ -42,14 +39,6 @@ impl Mailbox {
 
     pub fn set_rank(&self, rank: Rank) {
         self.0.borrow_mut().rank = rank;
-    }
-
-    pub fn set_place(&self, queue: Rc<Queue>, number: u64) {
-        self.0.borrow_mut().place = Some((queue, number));
-    }
-
-    pub fn may_repeat(&self, now: Time) -> bool {
-        self.0.borrow().place.as_ref().is_none_or(|(queue, number)| queue.may_repeat(now, *number))
     }
 
     pub fn deliver(&self, delivery: Delivery) {

@@ -19,7 +19,6 @@ use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, SLOW, Window};
 
 use crate::executor::Executor;
 use crate::lane::Lane;
-use crate::mailbox::Mailbox;
 use crate::sync::{Notify, Semaphore};
 use crate::{Client, Error, Rank};
 
@@ -63,7 +62,6 @@ pub(crate) struct Queue {
     /// Since when it has done so without a long gap, and the least time that it has taken.
     works_since: Cell<Time>,
     quickest: Cell<Duration>,
-    refused_at: Cell<Option<Time>>,
 }
 
 /// Room for one piece of work. It lapses after 3 s, so work that is stuck keeps nobody out for long.
@@ -90,22 +88,15 @@ impl Queue {
             worked_at,
             works_since,
             quickest,
-            refused_at: Cell::new(None),
         })
     }
 
     /// Takes a sign of overload.
-    fn halve(&self, now: Time) {
+    pub fn halve(&self, now: Time) {
         let mut window = self.window.get();
         window.halve(now, self.places.borrow().len());
         self.window.set(window);
         self.earned.set(0);
-    }
-
-    /// Takes a request that `f+1` members were too busy for.
-    pub fn refused(&self, now: Time) {
-        self.refused_at.set(Some(now));
-        self.halve(now);
     }
 
     fn size(&self, now: Time) -> usize {
@@ -175,23 +166,6 @@ impl Queue {
         has_room
     }
 
-    /// Whether a request that has met silence may be sent again. One that the window has shrunk past keeps its place,
-    /// and waits. Overloaded members drop what they cannot even refuse, so soon after a refusal silence counts as one.
-    pub fn may_repeat(&self, now: Time, number: u64) -> bool {
-        let is_refused = self.refused_at.get().is_some_and(|time| now - time < LONGEST_TIMEOUT);
-        if is_refused && self.is_crowded() && self.places.borrow().contains_key(&number) {
-            self.halve(now);
-        }
-        let (size, mut places) = (self.size(now), self.places.borrow_mut());
-        let older = || places.range(..number).filter(|(_, lapse)| **lapse > now).count();
-        let has_room = places.len() <= size || older() < size;
-        match places.get_mut(&number) {
-            Some(lapse) if !has_room => *lapse = (now + 2 * LONGEST_TIMEOUT).max(*lapse),
-            _ => return true,
-        }
-        false
-    }
-
     async fn await_room(&self, client: &Client, number: u64) {
         while !self.find_room(client.now(), number) {
             self.await_freed(client, LONGEST_TIMEOUT).await;
@@ -210,11 +184,6 @@ impl Queue {
 }
 
 impl Place {
-    /// Makes the repeats of the calls whose replies go to `mailbox` depend on this place.
-    pub(crate) fn govern(&self, mailbox: &Mailbox) {
-        mailbox.set_place(Rc::clone(&self.queue), self.number);
-    }
-
     /// Keeps the place of a refused request until `time`, so that no younger one goes ahead, and ends
     /// once the window has room for it again.
     pub(crate) fn come_back(

@@ -277,28 +277,3 @@ fn a_host_with_pauses_still_notices_a_narrow_link() {
     }
     assert!(busy > 10, "{busy}");
 }
-
-#[test]
-fn requests_that_overloaded_members_have_dropped_are_repeated_only_within_the_window() {
-    let (mut stage, ..) = warm();
-    let is_overloaded = Rc::new(Cell::new(true));
-    for member in stage.members.values_mut() {
-        let is_overloaded = Rc::clone(&is_overloaded);
-        member.heard.clear();
-        // They have time to refuse only the first few.
-        member.lie(move |request, honest| match is_overloaded.get() {
-            false => honest,
-            true if (0..4).any(|it| request.address() == key(it).address()) => {
-                vec![Reply::Refused(Refusal::Busy)]
-            }
-            true => Vec::new(),
-        });
-    }
-    let reads = stage.client().spawn(read_all(stage.client(), 128));
-    stage.pass(Duration::from_secs(5));
-    let heard = stage.heard(|request| matches!(request, Request::Read(_)));
-    assert!(heard < 128 * 7 * 3, "{heard}");
-    is_overloaded.set(false);
-    let (results, took) = stage.finish(reads);
-    assert!(results.iter().all(Result::is_ok) && took < Duration::from_secs(8), "{took:?}");
-}
