@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{StoreError, Table};
@@ -32,12 +32,7 @@ pub fn push(
 /// The write that was [pushed](push) when `buffer` had `start` bytes.
 #[cfg(unix)]
 pub fn write_at(buffer: &[u8], start: usize) -> (Table, &[u8], Option<&[u8]>) {
-    fn field(bytes: &[u8]) -> (&[u8], &[u8]) {
-        let (length, rest) = bytes.split_first_chunk().expect("a write is whole");
-        rest.split_at(u32::from_le_bytes(*length) as usize)
-    }
-    let (key, rest) = field(&buffer[start + 1..]);
-    (Table(buffer[start]), key, (rest[0] == 1).then(|| field(&rest[1..]).0))
+    take_write(&mut &buffer[start..]).expect("a write is whole")
 }
 
 /// Fills in the header of a frame that has all its writes.
@@ -54,8 +49,33 @@ pub fn number_at(bytes: &[u8]) -> Option<u64> {
     word(bytes, 8)
 }
 
+#[inline]
 fn word(bytes: &[u8], at: usize) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?))
+}
+
+/// Takes one write off the front of `bytes`, and copies nothing.
+#[inline]
+fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<(Table, &'a [u8], Option<&'a [u8]>)> {
+    let take_list = |bytes: &mut &'a [u8]| {
+        let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
+        bytes.split_off(..length as usize)
+    };
+    let (table, key) = (Table(*bytes.split_off_first()?), take_list(bytes)?);
+    match bytes.split_off_first()? {
+        0 => Some((table, key, None)),
+        1 => Some((table, key, Some(take_list(bytes)?))),
+        _ => None,
+    }
+}
+
+fn are_writes(mut bytes: &[u8]) -> bool {
+    while !bytes.is_empty() {
+        if take_write(&mut bytes).is_none() {
+            return false;
+        }
+    }
+    true
 }
 
 /// A whole frame with a good checksum.
@@ -74,6 +94,21 @@ impl<'a> Sealed<'a> {
             .then_some(Self { number, bytes: frame })
     }
 
+    /// The first intact frame anywhere in `bytes` whose number is among `numbers`.
+    pub fn find(bytes: &'a [u8], salt: u64, numbers: Range<u64>) -> Option<Self> {
+        // Stored values are full of small numbers, and the checksum of each could take megabytes.
+        let is_likely = |start: &usize| {
+            let writes = || {
+                let length = usize::try_from(word(bytes, start + 16)?).ok()?;
+                bytes[start + HEADER_BYTES..].get(..length)
+            };
+            word(bytes, start + 8).is_some_and(|number| numbers.contains(&number))
+                && writes().is_some_and(are_writes)
+        };
+        let mut likely = (0..bytes.len()).filter(is_likely);
+        likely.find_map(|start| Self::parse(&bytes[start..], salt, |_| true))
+    }
+
     /// Passes each write to `write`, in order.
     pub fn replay(
         &self,
@@ -81,9 +116,9 @@ impl<'a> Sealed<'a> {
     ) -> Result<(), StoreError> {
         let mut rest = &self.bytes[HEADER_BYTES..];
         while !rest.is_empty() {
-            let (table, key, value) = <(u8, Vec<u8>, Option<Vec<u8>>)>::deserialize(&mut rest)
-                .map_err(|error| StoreError::Damaged(format!("sync {}: {error}", self.number)))?;
-            write(Table(table), &key, value.as_deref());
+            let malformed = || StoreError::Damaged(format!("sync {} is malformed", self.number));
+            let (table, key, value) = take_write(&mut rest).ok_or_else(malformed)?;
+            write(table, key, value);
         }
         Ok(())
     }
@@ -92,6 +127,28 @@ impl<'a> Sealed<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_frame_is_found_at_any_place_and_gives_back_its_writes() {
+        let writes: [(Table, &[u8], Option<&[u8]>); 3] = [
+            (Table(3), b"k", Some(b"value")),
+            (Table(4), b"gone", None),
+            (Table(0), b"", Some(b"")),
+        ];
+        for (count, start) in (0..=writes.len()).flat_map(|it| [(it, 0), (it, 1), (it, 100)]) {
+            let mut bytes = vec![0; start];
+            begin(&mut bytes);
+            writes[..count].iter().for_each(|it| _ = push(&mut bytes, it.0, it.1, it.2));
+            seal(&mut bytes[start..], 7, 2);
+            let found = Sealed::find(&bytes, 7, 2..3).unwrap();
+            let mut left = writes[..count].iter();
+            found
+                .replay(|table, key, value| assert_eq!(left.next(), Some(&(table, key, value))))
+                .unwrap();
+            assert!(left.next().is_none() && found.bytes.len() == bytes.len() - start);
+            assert!(Sealed::find(&bytes, 7, 3..9).or(Sealed::find(&bytes, 8, 2..3)).is_none());
+        }
+    }
 
     #[test]
     fn the_encoding_is_pinned() {

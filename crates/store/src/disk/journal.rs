@@ -214,10 +214,8 @@ impl Journal {
             (last, last_frame) = (frame.number, last_frame.end..last_frame.end + frame.bytes.len());
         }
         let end = last_frame.end;
-        let later = |number: u64| number > last && number - last < MOST_FRAMES;
-        let beyond_gap = (end..bytes.len())
-            .find_map(|start| Sealed::parse(&bytes[start..], salt, later))
-            .map_or(0, |frame| frame.number);
+        let later = last + 1..last + MOST_FRAMES;
+        let beyond_gap = Sealed::find(&bytes[end..], salt, later).map_or(0, |frame| frame.number);
         let may_hide_frame =
             unreadable.iter().find(|page| **page + PAGE_BYTES > end).is_some_and(|page| {
                 frame::number_at(&bytes[end..end.max(*page)]).is_none_or(|it| it == last + 1)
