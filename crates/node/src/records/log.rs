@@ -34,6 +34,9 @@ const SETTLING: Duration = Duration::from_millis(500);
 /// What the busiest node logs while entries settle, and until they are asked for. Six neighbours
 /// read each of them.
 const NEWEST_ENTRIES: usize = 64 * 1024;
+/// A busy log is read every second, so beyond this many the entries go once they are [`NEWEST_FOR`] old.
+const LASTING_ENTRIES: usize = 8000;
+const NEWEST_FOR: Duration = Duration::from_secs(2);
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(NEWEST_ENTRIES as u64 <= KEPT_ENTRIES);
@@ -47,6 +50,8 @@ pub(super) struct Log {
     young: usize,
     /// Where the log ended at some recent times.
     marks: VecDeque<(Time, u64)>,
+    /// The marks that have settled.
+    older_marks: VecDeque<(Time, u64)>,
 }
 
 impl Log {
@@ -192,9 +197,13 @@ impl Records {
 
     /// Notes where the log ends at the start of a turn.
     pub fn mark_log(&mut self, now: Time) {
-        let marks = &mut self.log.marks;
-        while marks.front().is_some_and(|(time, _)| now - *time > SETTLING) {
-            marks.pop_front();
+        let Log { marks, older_marks, newest, .. } = &mut self.log;
+        while let Some(mark) = marks.pop_front_if(|(time, _)| now - *time > SETTLING) {
+            older_marks.push_back(mark);
+        }
+        while let Some((_, end)) = older_marks.pop_front_if(|(time, _)| now - *time > NEWEST_FOR) {
+            let kept = LASTING_ENTRIES.max((self.totals.log_end - end) as usize);
+            newest.drain(..newest.len().saturating_sub(kept));
         }
         if marks.back().is_none_or(|(time, _)| now - *time >= MARK_INTERVAL) {
             marks.push_back((now, self.totals.log_end));
@@ -359,6 +368,24 @@ mod tests {
             more: false,
         };
         assert_eq!(records.tail(Some(start), &[Cell::ALL], true, Form::Whole), Ok(whole));
+    }
+
+    #[test]
+    fn a_busy_log_keeps_two_seconds_in_memory_and_the_rest_can_still_be_read() {
+        let mut records = Records::open(Box::new(MemoryStore::new()), NETWORK).unwrap();
+        let mut cursor = records.log_end();
+        for number in 0..100_000 {
+            records.mark_log(Time(0) + Duration::from_secs(1) / 5000 * number);
+            let key = Key { address: Address(hash("entry", &number)), kind: Kind::Slot };
+            records.append_to_log(Entry { key, version: Version::Fixed });
+        }
+        assert!((10_000..=11_000).contains(&records.log.newest.len()));
+        let mut count = 0;
+        while cursor != records.log_end() {
+            let (entries, _, next) = records.changed_since(cursor).unwrap();
+            (count, cursor) = (count + entries.len(), next);
+        }
+        assert_eq!(count, 100_000);
     }
 
     #[test]

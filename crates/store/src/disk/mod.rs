@@ -259,7 +259,11 @@ impl DiskStore {
         self.active = 1 - self.active;
         self.tree.finish_flush()?;
         self.flushing = Arc::new(std::mem::take(&mut self.recent));
-        self.recent = Recent::with_capacity(2 * JOURNAL_BYTES as usize);
+        // Only the pages that are used take memory. The allocator gives a block of the larger size back to the
+        // system, where one that grew by steps would leave holes in the heap.
+        let has_grown = self.flushing.bytes() as u64 > 2 * JOURNAL_BYTES;
+        let likely_bytes = if has_grown { RUSHED_JOURNAL_BYTES } else { JOURNAL_BYTES };
+        self.recent = Recent::with_capacity(2 * likely_bytes as usize);
         let checkpoint = Checkpoint { synced: self.synced, second_journal: self.active == 1 };
         self.tree.start_flush(self.flushing.clone(), &checkpoint)
     }

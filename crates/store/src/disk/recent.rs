@@ -68,6 +68,10 @@ impl Recent {
         (self.index.len() / 6..self.index.len() * 5 / 6).contains(&self.deletions)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.frames.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
     }
