@@ -55,11 +55,12 @@ struct Failure {
 }
 
 /// The packages of the simulator, and of the tests that catch mutants.
-const PACKAGES: [&str; 8] = [
+const PACKAGES: [&str; 9] = [
     "thistle-sim",
     "thistle-books",
     "thistle-log",
     "thistle-membership",
+    "thistle-node",
     "thistle-payout-rules",
     "thistle-serve",
     "thistle-signing",
@@ -125,8 +126,10 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
     );
     let root = std::path::absolute(source.join("target/mutants"))?;
     copy::write(&root, &copy::mutated(source, mutants)?)?;
-    let mut programs =
-        cargo(&root, "build --example sim --test log --test rules --test signing --test wallet")?;
+    let mut programs = cargo(
+        &root,
+        "build --example sim --test log --test node --test rules --test signing --test wallet",
+    )?;
     programs.extend(cargo(&root, "test --no-run --lib")?);
     Ok(Programs(programs))
 }
