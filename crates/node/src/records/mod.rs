@@ -19,6 +19,7 @@ mod notes;
 pub(crate) mod row;
 mod slots;
 mod spends;
+mod summaries;
 mod witnesses;
 
 use std::cell::RefCell;
@@ -42,6 +43,8 @@ use self::log::Log;
 use self::memo::Memo;
 pub use self::migrate::{holds_foreign_spends, is_of_earlier_release};
 pub use self::row::{read as stored_item, write as stored_row};
+use self::summaries::Summaries;
+pub(crate) use self::summaries::range_digest;
 use self::witnesses::Witnesses;
 use crate::Result;
 
@@ -94,6 +97,7 @@ pub(crate) struct Records {
     log: Log,
     memo: RefCell<Memo>,
     pub known: Known,
+    summaries: Summaries,
     pub arrivals: arrivals::Arrivals,
     unsynced: HashSet<Address>,
     changes: Vec<Entry>,
@@ -122,6 +126,7 @@ impl Records {
             log: Log::default(),
             memo: RefCell::new(Memo::new()),
             known: Known::new(Default::default()),
+            summaries: Summaries::default(),
             arrivals: Default::default(),
             unsynced: HashSet::default(),
             changes: Vec::new(),
@@ -242,6 +247,7 @@ impl Records {
     fn delete(&mut self, key: &Key, item: &Item) {
         self.memo.get_mut().forget_chunks();
         self.known.forget();
+        self.summaries = Summaries::default();
         self.retire(key, item);
     }
 
@@ -276,6 +282,7 @@ impl Records {
         self.has_cases = None;
         self.memo.get_mut().age();
         self.known.age();
+        self.summaries.age();
         self.log.age();
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
+use thistle_overlay::Seat;
 use thistle_protocol::{Record, ShortId, Time, position_of};
 
 use crate::Result;
@@ -30,6 +31,16 @@ pub(super) fn signed_spend(shared: &Shared, record: &Record) -> Result<SpendName
     Ok((if is_held { key } else { record.address() }, ShortId::of(record.tx)))
 }
 
+/// Whether `is_so` of the members of the present group of `address`, or of an earlier one.
+pub(super) fn is_so_of_a_known_group(
+    shared: &Shared,
+    address: &Address,
+    is_so: impl Fn(&[Seat]) -> bool,
+) -> bool {
+    is_so(&shared.roster().nearest(position_of(address), shared.network.quorum().size()))
+        || shared.known_groups(address).iter().any(|group| is_so(group.members()))
+}
+
 /// Names an allowance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Account {
@@ -41,8 +52,8 @@ pub(super) struct Account {
 
 impl Account {
     pub fn of(shared: &Shared, source: PublicKey, address: &Address, is_first_hand: bool) -> Self {
-        let is_member = shared.roster().group(position_of(address)).contains(&source)
-            || shared.known_groups(address).iter().any(|group| group.contains(&source));
+        let has_source = |members: &[Seat]| members.iter().any(|seat| seat.key == source);
+        let is_member = is_so_of_a_known_group(shared, address, has_source);
         Self { member: is_member.then_some(source), is_first_hand }
     }
 }

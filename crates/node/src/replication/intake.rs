@@ -10,11 +10,11 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_handover::Need;
 use thistle_money::Address;
-use thistle_overlay::{Cell, Group, Seat};
+use thistle_overlay::{Cell, Seat};
 use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{ShortId, Time, position_of};
 
-use super::allowance::{Account, Allowances};
+use super::allowance::{Account, Allowances, is_so_of_a_known_group};
 use super::lone::Lone;
 use crate::holdings::present_groups;
 use crate::marks::recollection::MAX_SPEAKERS;
@@ -122,10 +122,10 @@ fn is_evidence(shared: &Shared, peer: &PublicKey, entry: &Entry) -> Result<bool>
 /// Whether `f+1` of `holders` are members of one known group.
 fn include_an_honest_one(shared: &Shared, address: &Address, holders: &[PublicKey]) -> bool {
     let witnesses = shared.network.quorum().witnesses();
-    let has_enough = |group: &Group| group.count(|member| holders.contains(member)) >= witnesses;
-    holders.len() >= witnesses
-        && (has_enough(&shared.roster().group(position_of(address)))
-            || shared.known_groups(address).iter().any(has_enough))
+    let has_enough = |members: &[Seat]| {
+        members.iter().filter(|seat| holders.contains(&seat.key)).count() >= witnesses
+    };
+    holders.len() >= witnesses && is_so_of_a_known_group(shared, address, has_enough)
 }
 
 fn is_sealing(shared: &Shared, cell: Cell) -> bool {
@@ -166,9 +166,9 @@ impl Intake {
         let (address, listers) = (entry.key.address, self.lone.listers(entry.key));
         holders.extend(listers.iter().filter(|other| self.lone.has_listed(**other, entry)));
         holders.push(peer);
-        if is_bounded(shared, entry)?
+        if include_an_honest_one(shared, &address, &holders)
+            || is_bounded(shared, entry)?
             || is_evidence(shared, &peer, entry)?
-            || include_an_honest_one(shared, &address, &holders)
         {
             return Ok(Some(Grounds::Free));
         }

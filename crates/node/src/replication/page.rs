@@ -165,7 +165,13 @@ impl Page {
             && let Some(mut open) = self.open.pop_front()
         {
             let is_coming = is_patient && common.fetching.contains(&open.entry.key);
-            if !(is_coming && matches!(open.stage, Stage::Wanted | Stage::WantedIfHeld)) {
+            let may_wait = match open.stage {
+                Stage::Wanted | Stage::WantedIfHeld => true,
+                // With so many before it, the next fetch leaves it to the other page too.
+                Stage::Unsifted => wanted.len() >= fetch::MAX_ENTRIES,
+                Stage::Lone => false,
+            };
+            if !(is_coming && may_wait) {
                 let Some(stage) = self.sift_one(shared, common, peer, &open)? else { continue };
                 open.stage = stage;
             }

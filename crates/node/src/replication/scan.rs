@@ -1,9 +1,7 @@
 //! Comparing a cell with one neighbour's copy of it, range by range.
 
-use thistle_crypto::{Hash, hash};
 use thistle_overlay::Cell;
-use thistle_protocol::limits::MAX_PAGE_ENTRIES;
-use thistle_protocol::replication::{Chunk, Entry, Key, Query};
+use thistle_protocol::replication::{Chunk, Key, Query};
 
 use super::chunk_copies::ChunkCopies;
 use super::costs::LISTING_COST;
@@ -36,10 +34,6 @@ pub(super) struct Scan {
     pub after: Option<Key>,
     until: Option<Key>,
     pub extent: Extent,
-}
-
-pub(super) fn digest(entries: &[Entry]) -> Hash {
-    hash("thistle/range", &entries)
 }
 
 impl Scan {
@@ -133,8 +127,8 @@ impl Scan {
     /// The question about its next range, and how many entries this node has there.
     pub fn query(self, shared: &mut Shared) -> Result<(Query, usize)> {
         let Self { cell, after, .. } = self;
-        let (own, until) = shared.records.list(cell, after, self.until, MAX_PAGE_ENTRIES)?;
-        shared.pacer.charge(shared.now, own.len() * LISTING_COST + 1);
-        Ok((Query::Range { cell, after, until, digest: digest(&own) }, own.len()))
+        let (own, listed) = shared.records.summary(cell, after, self.until)?;
+        shared.pacer.charge(shared.now, listed * LISTING_COST + 1);
+        Ok((Query::Range { cell, after, until: own.through, digest: own.digest }, own.count))
     }
 }

@@ -11,11 +11,10 @@ use super::allowance::Allowances;
 use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY, cut_to_fit};
 use super::fair_queue::FairQueue;
 use super::feeds::{Feed, Feeds};
-use super::scan::digest;
 use super::strays;
 use crate::Result;
 use crate::marks::recollection;
-use crate::records::Form;
+use crate::records::{Form, range_digest};
 use crate::shared::Shared;
 
 /// A node may list a zone if it lies within this many bits of it. Farther ones have no use for
@@ -191,7 +190,7 @@ fn answer(
             let cost = entries.len() * LISTING_COST + 1;
             let inside =
                 entries.partition_point(|entry| until.is_none_or(|until| entry.key <= until));
-            if digest(&entries[..inside]) == theirs {
+            if range_digest(&entries[..inside]) == theirs {
                 entries.drain(..inside);
             }
             (Answer::Range { entries, through }, cost)
@@ -235,8 +234,11 @@ fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
         // The asker has the mark from the log. With the witness it does not depend on others' words,
         // which it is sure to get once the settle is marked.
         if let Some(Item::Spend(record)) = &mut item
+            && !record.held.is_settle()
+            && !shared
+                .records
+                .is_marked(&Lock { key: record.held.key(), tx: record.tx }.address())?
             && let Some(spend) = shared.records.witness_of(record)?
-            && !shared.records.is_marked(&Lock { key: spend.key, tx: record.tx }.address())?
         {
             record.held = Held::Whole(spend);
         }
