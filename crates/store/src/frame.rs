@@ -13,6 +13,9 @@ use crate::{StoreError, Table};
 
 const HEADER_BYTES: usize = 24;
 
+/// A table, a key, and its value unless it is deleted.
+pub type Write<'a> = (Table, &'a [u8], Option<&'a [u8]>);
+
 /// Starts a frame at the end of `buffer`.
 pub fn begin(buffer: &mut Vec<u8>) {
     buffer.extend([0; HEADER_BYTES]);
@@ -31,7 +34,7 @@ pub fn push(
 
 /// The write that was [pushed](push) when `buffer` had `start` bytes.
 #[cfg(unix)]
-pub fn write_at(buffer: &[u8], start: usize) -> (Table, &[u8], Option<&[u8]>) {
+pub fn write_at(buffer: &[u8], start: usize) -> Write<'_> {
     take_write(&mut &buffer[start..]).expect("a write is whole")
 }
 
@@ -56,7 +59,7 @@ fn word(bytes: &[u8], at: usize) -> Option<u64> {
 
 /// Takes one write off the front of `bytes`, and copies nothing.
 #[inline]
-fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<(Table, &'a [u8], Option<&'a [u8]>)> {
+fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<Write<'a>> {
     let take_list = |bytes: &mut &'a [u8]| {
         let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
         bytes.split_off(..length as usize)
@@ -130,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_frame_is_found_at_any_place_and_gives_back_its_writes() {
-        let writes: [(Table, &[u8], Option<&[u8]>); 3] = [
+        let writes: [Write; 3] = [
             (Table(3), b"k", Some(b"value")),
             (Table(4), b"gone", None),
             (Table(0), b"", Some(b"")),
