@@ -25,6 +25,8 @@ struct Pipeline {
     /// When each open question was first asked.
     questions: BTreeMap<u64, Time>,
     used_at: Time,
+    /// How many others were open then. Answers that come together must not look as if fewer were needed.
+    used: usize,
     /// When the neighbour last asked or answered anything.
     heard_at: Time,
     /// When part of a long message last came by its stream.
@@ -44,7 +46,7 @@ impl Pipelines {
     pub fn asked(&mut self, now: Time, peer: PublicKey, id: u64) {
         let pipeline = self.0.entry(peer).or_default();
         pipeline.questions.entry(id).or_insert(now);
-        pipeline.used_at = now;
+        (pipeline.used_at, pipeline.used) = (now, pipeline.questions.len() - 1);
     }
 
     pub fn heard(&mut self, now: Time, peer: &PublicKey) {
@@ -82,9 +84,9 @@ impl Pipelines {
         let took = now - asked_at;
         let quickest = *pipeline.quickest.insert(pipeline.quickest.map_or(took, |it| it.min(took)));
         if is_page {
-            let (ahead, used) = (pipeline.ahead, pipeline.questions.len());
+            let (ahead, used, open) = (pipeline.ahead, pipeline.used, pipeline.questions.len());
             let is_slow = took > quickest + AHEAD;
-            pipeline.ahead = if is_slow { ahead.min(used) / 2 } else { ahead.min(2 * used) + 1 };
+            pipeline.ahead = if is_slow { ahead.min(open) / 2 } else { ahead.min(2 * used) + 1 };
             (pipeline.page_asked_at, pipeline.page_time) = (asked_at, took);
         }
     }
@@ -158,6 +160,18 @@ mod tests {
             assert!(took <= (each * CHUNKS).mul_f64(1.1), "the link of {each:?} idles: {took:?}");
             assert!(slowest_answer <= 3 * AHEAD, "{slowest_answer:?} on the link of {each:?}");
         }
+    }
+
+    #[test]
+    fn it_doubles_also_if_all_answers_come_in_one_turn() {
+        let mut pipelines = Pipelines::default();
+        let round_trip = |number: u32| {
+            let (now, ids) = (Time(0) + ROUND_TRIP * number, 0..pipelines.pages(&PEER) as u64);
+            ids.clone().for_each(|id| pipelines.asked(now, PEER, id));
+            ids.for_each(|id| pipelines.answered(now + ROUND_TRIP, &PEER, id, true));
+            pipelines.pages(&PEER)
+        };
+        assert_eq!(Vec::from_iter((0..6).map(round_trip)), [2, 4, 8, 16, 32, MOST_PAGES]);
     }
 
     #[test]
