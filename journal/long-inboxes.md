@@ -27,9 +27,12 @@ Real nodes, 7 of them on 4 shared cores, with stores in memory. One run each. Th
 |---|---|---|---|
 | 60,000 | 200 ms | 510 s | 29 s |
 | 60,000, at 200 addresses | 200 ms | 34 s | 22 s |
-| 1,000,000 | 80 ms | Not run | **122 s:** 77 for the chunks, and the rest to compare with six members |
+| 1,000,000 | 80 ms | Not run | 122 s: 77 for the chunks, and 40 to compare with six members |
+| The same, with [one listing and deep pipelines](cheaper-catch-up.md#comparisons) | 80 ms | | **102 s:** 19 to compare |
+| 100,000, from six nodes of 0.7.0 | 80 ms | | 21 s |
+| 10,000, by a node of 0.7.0 from six new ones | 80 ms | | 48 s |
 
-The copier of the million took 72 s of CPU and 44 MiB. The store's threads had most of that, and a fifth of all was the parity of its files.
+The first copier of the million took 72 s of CPU and 44 MiB. The store's threads had most of that, and a fifth of all was the parity of its files.
 
 ## Leavers
 
