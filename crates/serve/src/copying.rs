@@ -3,8 +3,8 @@
 //! A run goes on from a bookmark that both share. Without one, as when either was rebuilt or comes from an
 //! older backup, it goes through the wallet from its start.
 
-use std::cell::Cell;
-use std::collections::{HashSet, VecDeque};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::mem;
 use std::time::Duration;
@@ -87,6 +87,8 @@ pub(crate) struct Copier<'a> {
     lacks_terms: Notify,
     /// The last entry whose terms were lacking.
     last_unbilled: Cell<u64>,
+    /// The memos of those entries, until they are looked up.
+    unbilled: RefCell<BTreeMap<u64, String>>,
     /// What that was when the last reading began that was whole, or that it was no use to repeat.
     looked_up: Cell<u64>,
     has_read: Notify,
@@ -109,6 +111,7 @@ impl<'a> Copier<'a> {
             copied,
             lacks_terms,
             last_unbilled,
+            unbilled: RefCell::default(),
             looked_up,
             has_read,
             has_sale,
@@ -245,6 +248,10 @@ impl<'a> Copier<'a> {
                 take_entry(self.wallet, entry, steps)?;
             } else {
                 self.last_unbilled.update(|last| last.max(entry.sequence));
+                self.unbilled
+                    .borrow_mut()
+                    .entry(entry.sequence)
+                    .or_insert_with(|| entry.memo.clone());
                 self.lacks_terms.notify_all();
                 unlogged.push(entry);
             }
@@ -262,7 +269,7 @@ impl<'a> Copier<'a> {
             failing_since = (reading != Read::Whole).then(|| failing_since.unwrap_or(began));
             let is_last = failing_since.is_none_or(|it| self.client.now() - it >= READING_PATIENCE);
             // The reading shows whether another copy has logged those payments already.
-            if is_last && reading != Read::Failed && last_unbilled > self.looked_up.get() {
+            if is_last && reading != Read::Failed && self.lacks_terms_up_to(last_unbilled)? {
                 match self.wallet.archive().await {
                     Ok(()) | Err(WalletError::Unavailable) => {}
                     Err(error) => return Err(error.into()),
@@ -273,6 +280,7 @@ impl<'a> Copier<'a> {
             }
             if is_last {
                 self.looked_up.set(last_unbilled);
+                self.unbilled.borrow_mut().retain(|sequence, _| *sequence > last_unbilled);
             }
             self.has_read.notify_all();
             self.client.sleep(MIN_READING_GAP).await;
@@ -280,6 +288,16 @@ impl<'a> Copier<'a> {
                 self.client.timeout(MAX_READING_GAP, self.lacks_terms.notified()).await;
             }
         }
+    }
+
+    /// A standby meets most payments before their terms. Logging those would take the turn from the busy copy.
+    fn lacks_terms_up_to(&self, last: u64) -> Result<bool, WalletError> {
+        for memo in self.unbilled.borrow().range(..=last).map(|(_, memo)| memo) {
+            if self.wallet.attachment(memo)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn read_log(&self) -> Result<Read, WalletError> {
