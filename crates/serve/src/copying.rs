@@ -453,6 +453,42 @@ mod tests {
         })
     }
 
+    /// The standby has a chore, and its bids are lost.
+    #[test]
+    fn a_standby_logs_nothing_for_a_payment_whose_terms_it_reads() {
+        let mut world = World::found(Plan { nodes: 7, ..Plan::default() });
+        world.settle();
+        let (seed, ids) = (Seed::generate([1; 32]), [(); 2].map(|()| world.add_client()));
+        let disk = || Box::new(MemoryStore::new());
+        let open = |id| Wallet::open(world.client(id), disk(), &seed, Config::default()).unwrap();
+        let ([till, standby], [billing, wallet]) = (ids, ids.map(open));
+        billing.attach(TERMS.into(), vec![1]).unwrap();
+        world.block_on(till, async move { billing.archive().await }).unwrap();
+        world.filter(move |it| match &it.message {
+            Message::Request { body, .. } if matches!(body.inner(), Request::Prepare { .. }) => {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let (address, client) = (wallet.address(), world.client(standby));
+        let (clerk, _) = Clerk::start(Books::open(disk(), move |_| address).unwrap());
+        let took = world.block_on(standby, async move {
+            wallet.attach("chore".into(), vec![1]).unwrap();
+            client.sleep(Duration::from_secs(1)).await;
+            let (copied, start) = (watch::Sender::default(), client.now());
+            let copier = Copier::new(&wallet, &client, &clerk, &copied);
+            copier.last_unbilled.set(1);
+            copier.unbilled.borrow_mut().insert(1, TERMS.into());
+            tokio::select! {
+                biased;
+                () = copier.has_read.notified() => assert_eq!(copier.looked_up.get(), 1),
+                failure = copier.keep_reading() => panic!("{failure:?}"),
+            }
+            client.now() - start
+        });
+        assert!(took < Duration::from_secs(2), "it waited {took:?} for its own chores");
+    }
+
     #[test]
     fn a_payment_waits_for_terms_that_a_watcher_cannot_yet_tell_to_be_decided() {
         assert!(has_terms_after_lookup(Duration::from_secs(2)));
