@@ -77,8 +77,6 @@ pub(crate) struct Homes {
     order: Cell<Option<[usize; PLACES]>>,
     round_trip: Cell<RoundTrip>,
     quickest: Cell<Option<Duration>>,
-    /// What the slower home of the last quorum took.
-    usual_wait: Cell<Duration>,
     may_abridge: bool,
     /// The last text that any home has shown or taken. Answers leave it out.
     latest: RefCell<Text>,
@@ -117,7 +115,6 @@ impl Homes {
             order,
             round_trip,
             quickest: Cell::new(None),
-            usual_wait: Cell::default(),
             may_abridge,
             latest,
             held,
@@ -406,8 +403,8 @@ impl Homes {
     }
 
     /// The answers of two homes or more, and the request that may be left. The third is asked when one of the others is late, and when
-    /// their answers are not `is_clear`: then it gets one timeout. Late means well after the other, and after the time that
-    /// the last quorum took. A timeout is three round trips until it has many samples.
+    /// their answers are not `is_clear`: then it gets one timeout. On a steady link, and in a run's first request, late means well
+    /// after the other. A timeout is up to three round trips, which only a full or a lossy link needs.
     async fn gather_with_rest<T, F, A: Fn(usize) -> F, C: Fn(&Answers<T>) -> bool>(
         &self,
         client: &Client,
@@ -423,28 +420,28 @@ impl Homes {
             async move { (home, answer.await, client.now() - started) }
         };
         let [first, second, third] = self.order(client);
-        let (started, usual_end) = (client.now(), client.now() + self.usual_wait.get());
+        let (started, pace) = (client.now(), self.pace());
+        let is_untried = self.order.get().is_none();
+        let usual_end = if is_untried { started } else { started + pace.usual };
         let mut asked = FuturesUnordered::from_iter([first, second].map(timed));
         let (mut spare, mut answers, mut failures) = (Some(third), Vec::new(), 0);
         if is_for_all {
             asked.extend(spare.take().map(timed));
         }
-        let (mut due, mut answers_took) = (client.now() + self.timeout(), Duration::ZERO);
+        let mut due = client.now() + self.timeout();
         while !asked.is_empty() {
             let has_timer = spare.is_some() || answers.len() >= QUORUM;
             match select(asked.next(), alarm(client, has_timer.then_some(due))).await {
                 Either::Left((Some((home, Ok(answer), took)), _)) => {
                     answers.push((home, answer.map_err(|Outbid(it)| Stop::Outbid(Bid::of(it)))?));
                     self.time(took);
-                    answers_took = answers_took.max(took);
                     self.prefer(&answers);
                     if answers.len() < QUORUM {
-                        due = due.min(straggler_due(started, client.now().max(usual_end)));
+                        if is_untried || pace.is_steady() {
+                            due = due.min(straggler_due(started, client.now().max(usual_end)));
+                        }
                         continue;
-                    } else if answers.len() == QUORUM {
-                        self.usual_wait.set(answers_took);
-                    }
-                    if is_clear(&answers) {
+                    } else if is_clear(&answers) {
                         break;
                     }
                     due = client.now() + self.timeout();

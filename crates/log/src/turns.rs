@@ -83,8 +83,8 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// A far copy's timeout is long although it loses nothing.
-    fn is_steady(self) -> bool {
+    /// Whether answers seldom meet a queue or a loss. The timeout may yet be long, for a far copy or for want of samples.
+    pub fn is_steady(self) -> bool {
         self.usual < Duration::from_secs(1).min(self.quickest * 5 / 4)
             && self.timeout < LONGEST_TIMEOUT
     }
