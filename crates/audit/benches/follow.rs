@@ -1,8 +1,8 @@
 //! Follows the full load on 40,000 scripted members, with the cache on a disk, and prints what each round cost.
 //!
-//!     cargo bench -p thistle-audit --bench follow -- ROUNDS
+//!     cargo bench -p thistle-audit --bench follow -- ROUNDS [PAYMENTS]
 //!
-//! A round brings 60,000 payments. The times include the members' answers, but not the transport.
+//! A round brings 60,000 payments by default. The times include the members' answers, but not the transport.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/audit/script.rs"]
@@ -21,7 +21,6 @@ use script::{Script, saved};
 
 const NODES: usize = 40_000;
 const GENESIS_COINS: u32 = 300_000;
-const PAYMENTS_PER_ROUND: usize = 60_000;
 
 /// The spends and settles of a payment of `coins`, and the two coins that it makes.
 fn pay(keys: &WalletKeys, network: NetworkId, coins: &[Coin]) -> (Vec<Record>, Vec<Coin>) {
@@ -38,12 +37,16 @@ fn pay(keys: &WalletKeys, network: NetworkId, coins: &[Coin]) -> (Vec<Record>, V
 }
 
 /// Every third payment has two inputs, and the oldest coins go first.
-fn rounds_of_payments(script: &mut Script, rounds: usize) -> VecDeque<Vec<Record>> {
+fn rounds_of_payments(
+    script: &mut Script,
+    rounds: usize,
+    payments: usize,
+) -> VecDeque<Vec<Record>> {
     let mut coins = VecDeque::from(std::mem::take(&mut script.coins));
     let (keys, network) = (&script.keys, script.network);
     let round = |_| {
         let inputs = |it: usize| Vec::from_iter(coins.drain(..1 + usize::from(it % 3 == 2)));
-        let inputs = Vec::from_iter((0..PAYMENTS_PER_ROUND).map(inputs));
+        let inputs = Vec::from_iter((0..payments).map(inputs));
         let (records, paid): (Vec<_>, Vec<_>) =
             inputs.par_iter().map(|coins| pay(keys, network, coins)).unzip();
         coins.extend(paid.into_iter().flatten());
@@ -60,9 +63,10 @@ fn cpu() -> Duration {
 
 fn main() {
     // A run of the tests passes no number.
-    let Some(rounds) = std::env::args().find_map(|it| it.parse().ok()) else { return };
+    let mut numbers = std::env::args().filter_map(|it| it.parse().ok());
+    let Some(rounds) = numbers.next() else { return };
     let mut script = Script::of(NODES, GENESIS_COINS);
-    let mut coming = rounds_of_payments(&mut script, rounds);
+    let mut coming = rounds_of_payments(&mut script, rounds, numbers.next().unwrap_or(60_000));
     let (records, logs) = (Rc::clone(&script.records), Rc::clone(&script.logs));
     let (roster, genesis) = (script.roster.clone(), script.tree.clone());
     let traffic = Rc::new(Cell::new((0, 0)));

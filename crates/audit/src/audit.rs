@@ -177,12 +177,14 @@ impl Walker {
     /// last, a new transaction that lacks an ancestor is left to the next.
     pub(crate) async fn judge_new(&self, is_last: bool) -> Result<(), Error> {
         let is_whole = self.unverified.borrow().iter().all(|cells| cells.is_empty());
-        let lists = self
-            .unjudged
-            .borrow_mut()
-            .as_mut()
-            .map(|it| (it.retries(is_whole), take(&mut it.deferred), take(&mut it.leads)));
-        let Some((retries, deferred, new)) = lists else {
+        let lists = self.unjudged.borrow_mut().as_mut().map(|it| {
+            (
+                it.retries(is_whole),
+                take(&mut it.overdue),
+                [it.take_deferred(), take(&mut it.leads)].concat(),
+            )
+        });
+        let Some((retries, overdue, new)) = lists else {
             self.unjudged.replace(Some(Default::default()));
             self.pick_settled_spends().await?;
             return self.judge_all().await;
@@ -190,10 +192,16 @@ impl Walker {
         if retries.is_some() {
             self.cache_mut().begin_run();
         }
-        let mut overdue = Vec::from_iter(deferred);
-        overdue.sort_unstable();
         self.judge_each(retries.into_iter().flatten().chain(overdue), false).await?;
-        self.judge_each(new.into_iter(), !is_last).await
+        self.judge_each(new.into_iter(), !is_last).await?;
+        self.unjudged.borrow_mut().iter_mut().for_each(|it| it.overdue = it.take_deferred());
+        Ok(())
+    }
+
+    /// Judges what it can in the midst of a round. By the end of a long one, its rows would have left memory.
+    pub(crate) async fn judge_early(&self) -> Result<(), Error> {
+        let new = self.unjudged.borrow_mut().as_mut().map(|it| take(&mut it.leads));
+        self.judge_each(new.into_iter().flatten(), true).await
     }
 
     async fn judge_each(

@@ -9,11 +9,12 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
-use thistle_money::{NetworkId, OneTimeKey, Source, Transaction, TxId};
+use thistle_money::{Input, NetworkId, OneTimeKey, Source, Transaction, TxId};
 use thistle_store::{Store, StoreError, StoreExt, Table, decode, encode};
 
 use crate::{
     Error,
+    judge::pays,
     rows::{ROWS, Row, Rows},
 };
 
@@ -200,6 +201,23 @@ impl Cache {
             let inputs = row.saved.as_ref()?.transaction.iter().flat_map(|it| &it.inputs);
             Some(inputs.map(|input| input.key).collect())
         })
+    }
+
+    /// Whether `parent` leads a sound transaction that pays `input`, with all the settles that this needs. That is the
+    /// common case, and it takes no copy of a payout of a thousand outputs for each of them.
+    pub fn is_plainly_paid(&self, input: &Input, parent: OneTimeKey) -> Result<bool, StoreError> {
+        let payer = self.read(parent, |row| {
+            let Saved { tx, transaction } = row.saved.as_ref()?;
+            let transaction = transaction.as_ref().filter(|it| pays(it.outputs(), input))?;
+            let others = Vec::from_iter(transaction.inputs[1..].iter().map(|it| it.key));
+            matches!(row.mark, Some(Mark::Sound)).then_some((*tx, row.settled, others))
+        })?;
+        let Some((tx, settled, others)) = payer.filter(|_| !self.is_burnt(parent)) else {
+            return Ok(false);
+        };
+        let is_settled = |all, key| Ok::<_, StoreError>(all && self.settled(key)? == Some(tx));
+        Ok(!self.is_after_settles(input.key)?
+            || others.into_iter().try_fold(settled == Some(tx), is_settled)?)
     }
 
     pub fn has_saved(&self, key: OneTimeKey) -> Result<bool, StoreError> {

@@ -232,7 +232,7 @@ impl Follower<'_> {
         let mut doubtful = walker.absorb(walker.news(batch)?, &mut fetch)?;
         doubtful.extend(walker.fetch_all(&fetch, &self.fetched).await?);
         doubtful.into_iter().for_each(|doubtful| self.reads.add(doubtful));
-        Ok(())
+        walker.judge_early().await
     }
 
     async fn read(&self, key: OneTimeKey, settles: Option<TxId>) -> Result<(), Error> {

@@ -131,7 +131,9 @@ impl Walker {
                 Payer::Nobody(Cause::NotInGenesis)
             });
         };
-        if self.must_wait(input, parent)? {
+        if self.cache().is_plainly_paid(input, parent)? {
+            return Ok(Payer::Judged(Verdict::Sound));
+        } else if self.must_wait(input, parent)? {
             return Ok(Payer::Later);
         }
         let (tx, transaction) =

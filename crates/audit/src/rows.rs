@@ -72,10 +72,10 @@ impl Rows {
         key: OneTimeKey,
         read: impl FnOnce(&Row) -> T,
     ) -> Result<T, StoreError> {
-        if self.lacks(key) {
-            return Ok(read(&Row::default()));
-        } else if let Some(row) = self.changed.get(&key).or_else(|| self.young.get(&key)) {
+        if let Some(row) = self.changed.get(&key).or_else(|| self.young.get(&key)) {
             return Ok(read(row));
+        } else if self.lacks(key) {
+            return Ok(read(&Row::default()));
         }
         let row = self.take(store, key)?;
         let value = read(&row);

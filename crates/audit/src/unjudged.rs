@@ -16,6 +16,8 @@ pub(crate) struct Unjudged {
     /// Those with an ancestor that its group has yet to tell of. Members are heard in turn, so the next round
     /// brings it, and reading it now would take a round trip for each link of a chain.
     pub deferred: HashSet<OneTimeKey>,
+    /// Those that an earlier round has deferred.
+    pub overdue: Vec<OneTimeKey>,
     /// Whether a missing ancestor defers a transaction, and is not read.
     pub is_deferring: bool,
     /// Those whose ancestors were out of reach.
@@ -27,6 +29,13 @@ impl Unjudged {
     /// Takes a spend that has come into the cache.
     pub fn note(&mut self, key: OneTimeKey, tx: TxId, is_lead: bool) {
         self.leads.extend(if is_lead { Some(key) } else { self.unfinished.remove(&tx) });
+    }
+
+    /// In order of key, so that a run repeats.
+    pub fn take_deferred(&mut self) -> Vec<OneTimeKey> {
+        let mut leads = Vec::from_iter(self.deferred.drain());
+        leads.sort_unstable();
+        leads
     }
 
     /// Counts a round, and gives the unverified if they must be judged again or it is their turn.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use thistle_crypto::Hash;
 use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::{Cell, Prefix};
-use thistle_protocol::limits::MAX_FETCHED_SPENDS;
+use thistle_protocol::limits::{MAX_FETCHED_SPENDS, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind};
 use thistle_protocol::{News, Reply, Scanned};
 
@@ -14,6 +14,8 @@ use crate::shared::Shared;
 
 /// A page ends with the record that passes this size.
 const PAGE_BYTES: usize = 32 * 1024;
+/// A page of news ends once it has covered so many entries of the log.
+const ENTRIES_PER_NEWS: u64 = 8192;
 /// A large item counts as one more for each so many bytes.
 const BYTES_PER_ITEM: usize = 1024;
 /// Finding an item costs more than reading on to the next.
@@ -59,18 +61,29 @@ pub(crate) fn news(
         has_more: false,
     };
     if let Some(after) = after.filter(|after| shared.records.keeps(after)) {
-        let (entries, chunks, end) = shared.records.changed_since(after)?;
-        read += (end.entries - after.entries) as usize;
-        let records = news.records.insert(Vec::new());
-        for Entry { key, version } in entries {
-            let is_listed = version.spend().is_some_and(|it| it.is_marked() || it.is_burnt);
-            if is_listed && let Some(record) = shared.records.spend(&key.address)? {
-                read +=
-                    ITEMS_PER_LOOKUP + borsh::object_length(&record).unwrap_or(0) / BYTES_PER_ITEM;
-                records.extend(Scanned::of(&record, false));
+        let (mut records, mut copied, mut end) = (Vec::new(), BTreeSet::new(), after);
+        // A busy inbox fills the log with notes, and pages of those alone would leave an auditor behind for good.
+        while end != newest && end.entries - after.entries < ENTRIES_PER_NEWS {
+            let (mut entries, chunks, reached) = shared.records.changed_since(end)?;
+            read += (reached.entries - end.entries) as usize;
+            entries.retain(|it| it.version.spend().is_some_and(|it| it.is_marked() || it.is_burnt));
+            let listed = records.len() + copied.len() + entries.len() + chunks.len();
+            if end != after && listed > MAX_PAGE_ENTRIES {
+                break;
+            }
+            for Entry { key, .. } in entries {
+                if let Some(record) = shared.records.spend(&key.address)? {
+                    read += ITEMS_PER_LOOKUP
+                        + borsh::object_length(&record).unwrap_or(0) / BYTES_PER_ITEM;
+                    records.extend(Scanned::of(&record, false));
+                }
+            }
+            copied.extend(chunks.iter().map(|chunk| chunk.cell));
+            if std::mem::replace(&mut end, reached) == reached {
+                break;
             }
         }
-        news.copied.extend(BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.cell)));
+        (news.records, news.copied) = (Some(records), Vec::from_iter(copied));
         (news.end, news.has_more) = (end, end != newest);
     }
     Ok((Reply::News(news.into()), read))
