@@ -1,9 +1,58 @@
 # A lab for the full size
 
+[The last run](full-size-of-0.7.0.md) was cut short by the leader's link, and left its stalls, its eviction and its largest node untraced.
+
 ## The question for real machines
 
 Do the leader and a following audit, each on a VM of 8 cores with a link of 300 Mbit/s, keep up with 6,000 payments a second, and the leader with 12,000?
 And does a run reach its report when VMs are destroyed under it? Three cores carry 120 payments a second, and no one machine carries 12,000 or has such a link.
 The rate decides both loads, and the number of nodes hardly does. So the smallest cluster is one that just carries that rate, with about 1,000 nodes.
 
-The first such run showed that the audit collapsed. So a second asks whether it keeps up once mended.
+The first such run showed that the audit collapsed. So a second asked whether it keeps up once mended. [The audit's part](an-audit-at-the-full-rate.md) is told apart.
+
+## The history
+
+It is 16 KB of text a payment. Its signatures and keys alone are about 2 KB a spend.
+
+| Option | At 12,000 a second | Verdict |
+|---|---|---|
+| Send it as text | 1,500 Mbit/s | What failed |
+| Compress the stream | 330 to 470 Mbit/s, on paper | The news would still queue behind it |
+| A binary format | About 250, on paper | A second format for every checker, and no room to spare |
+| Keep it at the sites until the end | None | 20 GB would then take 9 minutes, and a lost VM would take all its history along |
+| Keep it at the sites, and have the leader pull 8 parts at a time | Whatever is left | Built. At most 2 MB are ahead of any news |
+
+The leader needs only a little of it live: which keys are saved, and their parents. Sites send that apart. All connections are compressed, and send a batch each 10 ms, since a packet for each message would fill a core of the tunnel.
+
+Both runs had 320 cores, an MTU of 1,500 and no link-time optimisation, and took 84 core-hours together. The VMs' speeds vary. [The first](../experiments/full-size/lab-first.json) had 840 nodes, and [the second](../experiments/full-size/lab-second.json) 736.
+
+| The second run | Final a second | Heard late: p99; most, ms | The leader's link, Mbit/s | Its cores |
+|---|---|---|---|---|
+| 6,000 a second | 5,966 | 30; 300 | 170 to 190 | 2.0 |
+| 12,000 a second for 10 s | 8,952 | 93; 253 | 260 | 2.4 |
+
+**12,000 final payments a second were not reached:** the cluster's nodes were full at 9,500. The leader cued 12,000 a second, no cue was over 32 ms late in either run, and no history was waiting at the sites at any of the log's 5 s looks.
+Beyond about 10,000 a second it will, until the load falls.
+
+## Failures
+
+A lost thread, a lost site, a fault that cannot be struck and a run that passes `--limit-s` are now each a violation, after which the run goes on. Before, each ended it with no report.
+In the first run I destroyed a VM of wallets, one of nodes and the audit's, and the report came. The missing history then caused about 100 false faults, as the report warns. A lost wallet is not opened again elsewhere.
+A panic takes the same path as a lost site, and has no test of its own.
+
+The backlog's limit ended the trace, and with it the later stages. The full size now sets none, and bounds its time instead.
+
+The check of 1.2 million spends took 3 minutes and 4 GB, on 8 cores. The history took 3.4 KB a spend, which at the full size could fill a VM's 24 GB.
+
+## Tracing
+
+Nodes tell the lab where they are sealed, and the lab lists the cells with fewer than 5 members at work once a second. Nothing is excused by that list.
+The five nodes with the most memory, 84 to 110 MiB in the second run, all kept the top shop's inbox.
+The list showed that an overloaded fleet seals slowly. In the first run's burst, cells were shut for 8 to 14 s with six members unsealed and none lost.
+
+`is_stalled` now counts the present roster too, as its description and `stalled_cells` did. An eviction can move a third destroyed node up into a group, and the lab called the waits there violations. That excuses more than before.
+
+## What stands in the way
+
+- Frozen coins and unreadable spends are judged by the cells that are stalled when the run hears of them or ends. A cell that reopens during the last checks makes false `balance` violations. The first run, which its limit ended early, had 682 of that rule. Of the 100 wallets that it lists, 48 had a coin or its parent in one such cell.
+- The leader has not been tried beside 40,000 nodes that lose a fifth.

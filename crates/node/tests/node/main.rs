@@ -31,6 +31,7 @@ mod long_inboxes;
 mod long_storms;
 mod machines;
 mod narrow_links;
+mod news;
 mod old_disks;
 mod old_doubts;
 mod outages;
