@@ -232,7 +232,7 @@ fn slow_copies(world: &mut World, holders: Vec<Id>) -> Filter {
 
 #[test]
 fn no_number_of_retirements_stalls_a_cell_however_long_its_copies_take() {
-    for (nodes, count) in [(12, 5), (16, 7)] {
+    for (nodes, count) in [(12, 5), (16, 7), (18, 9)] {
         let mut world = holding(nodes, 1000, 1);
         let (leavers, holders) = (nearest(&world, inbox(0), count), nearest(&world, inbox(0), 9));
         let slowness = slow_copies(&mut world, holders);
