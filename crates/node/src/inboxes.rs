@@ -25,6 +25,10 @@ const MAX_WATCHERS_PER_INBOX: usize = 16;
 const BUSY_NOTES: u32 = 500;
 const BUSY_PERIOD: Duration = Duration::from_secs(1);
 const BUSY_FOR: Duration = Duration::from_secs(5);
+/// Each note that a busy inbox takes pays for one push outside its watchers' shares, which then sends no more than has
+/// come. So many may be saved up, and all inboxes together may use so many in a period, which is about 8 MiB.
+const MAX_SAVED_PUSHES: u32 = 64;
+const MAX_PAID_PUSHES: u32 = 7000;
 const LONG_INBOX_NOTES: u32 = 1024;
 
 #[derive(Default)]
@@ -40,6 +44,9 @@ struct Traffic {
     period_ends: Time,
     notes: BTreeMap<Address, u32>,
     busy_until: BTreeMap<Address, Time>,
+    /// The pushes that each busy inbox has paid for, and how many all have used in this period.
+    saved_pushes: BTreeMap<Address, u32>,
+    paid_pushes: u32,
 }
 
 impl Traffic {
@@ -47,13 +54,27 @@ impl Traffic {
         if now >= self.period_ends {
             self.notes.clear();
             self.busy_until.retain(|_, until| now < *until);
-            self.period_ends = now + BUSY_PERIOD;
+            self.saved_pushes.retain(|inbox, _| self.busy_until.contains_key(inbox));
+            (self.period_ends, self.paid_pushes) = (now + BUSY_PERIOD, 0);
         }
         let notes = self.notes.entry(*inbox).or_default();
         *notes += 1;
         if *notes > BUSY_NOTES {
             self.busy_until.insert(*inbox, now + BUSY_FOR);
         }
+        if self.is_busy(now, inbox) {
+            let saved = self.saved_pushes.entry(*inbox).or_default();
+            *saved = MAX_SAVED_PUSHES.min(*saved + 1);
+        }
+    }
+
+    fn take_paid_push(&mut self, inbox: &Address) -> bool {
+        let saved = self.saved_pushes.get_mut(inbox);
+        let Some(saved @ 1..) = saved.filter(|_| self.paid_pushes < MAX_PAID_PUSHES) else {
+            return false;
+        };
+        (*saved, self.paid_pushes) = (*saved - 1, self.paid_pushes + 1);
+        true
     }
 
     fn is_busy(&self, now: Time, inbox: &Address) -> bool {
@@ -107,8 +128,12 @@ impl Inboxes {
             }
             let group = group.map_or(GroupId::NONE, |group| group.id());
             let more = Reply::NoteIds { ids: Vec::new(), more: true, notes: Vec::new() };
-            let may_push = if is_busy { Shared::may_push_busily } else { Shared::may_push };
-            self.tell(shared, inbox, group, (Reply::Notes(vec![*note]), Some(more)), may_push);
+            let may_push = |shared: &mut Shared, peer: &Peer, bytes| match is_busy {
+                true => self.traffic.take_paid_push(inbox) || shared.may_push_busily(peer, bytes),
+                false => shared.may_push(peer, bytes),
+            };
+            let news = (Reply::Notes(vec![*note]), Some(more));
+            Self::tell(&self.watchers[inbox], shared, group, news, may_push);
         }
         Ok(())
     }
@@ -118,21 +143,21 @@ impl Inboxes {
         if self.watchers.contains_key(inbox)
             && puzzle::meets(&hint_toll_subject(inbox, &hint), nonce, BASE_WORK)
         {
-            self.tell(shared, inbox, GroupId::NONE, (Reply::Hint(hint), None), Shared::may_push);
+            let news = (Reply::Hint(hint), None);
+            Self::tell(&self.watchers[inbox], shared, GroupId::NONE, news, Shared::may_push);
         }
     }
 
     /// Sends `news` to each watcher whose share has room for it, and `otherwise` to the rest.
     fn tell(
-        &self,
+        watchers: &[(Asker, Time)],
         shared: &mut Shared,
-        inbox: &Address,
         group: GroupId,
         (news, otherwise): (Reply, Option<Reply>),
-        may_push: fn(&mut Shared, &Peer, usize) -> bool,
+        mut may_push: impl FnMut(&mut Shared, &Peer, usize) -> bool,
     ) {
         let (now, bytes) = (shared.now, borsh::object_length(&news).unwrap_or(0));
-        for (asker, _) in self.watchers[inbox].iter().filter(|(_, expires)| *expires > now) {
+        for (asker, _) in watchers.iter().filter(|(_, expires)| *expires > now) {
             let news = may_push(shared, &asker.peer, bytes).then_some(&news);
             if let Some(reply) = news.or(otherwise.as_ref()) {
                 shared.outbox.send_now(asker.peer, asker.reply(group, reply.clone()));

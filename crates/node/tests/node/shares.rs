@@ -268,6 +268,48 @@ fn a_write_brings_no_more_places_for_certificates_than_a_spend_can_have_parents(
     assert_eq!(parents.len(), thistle_money::MAX_INPUTS, "it swells in the backlog");
 }
 
+/// The notes that each of so many watchers is pushed, when 6,000 come in a second.
+fn pushes_to(watchers: usize) -> Vec<usize> {
+    let mut scene = Scene::new(7);
+    let (nodes, payer) = (scene.world.nodes(), scene.world.add_client());
+    let copies = Vec::from_iter((0..watchers).map(|_| scene.world.add_client()));
+    let (secret, network) = (Purse::secret(900), scene.world.network().id());
+    let counts = Vec::from_iter(copies.into_iter().map(|copy| {
+        let pass = Pass::new(network, &secret, &scene.world.peer(copy).key);
+        for node in &nodes {
+            scene.world.send(copy, *node, Message::request(0, GroupId::NONE, watch(pass)));
+        }
+        sum(&mut scene, move |it| {
+            let is_note = matches!(it.message, Message::Reply { body: Reply::Notes(_), .. });
+            usize::from(is_note && it.to == copy)
+        })
+    }));
+    scene.world.run_for(SOON);
+    for number in 0..6000 {
+        let (inbox, note) = (Address::of(&secret.public()), Box::new(note(number)));
+        let nonce = puzzle::solve(&toll_subject(&inbox, NoteId::of(&note)), 4 * BASE_WORK);
+        let post =
+            Message::request(number.into(), GroupId::NONE, Request::Post { inbox, note, nonce });
+        nodes.iter().for_each(|node| scene.world.send(payer, *node, post.clone()));
+        if number % 6 == 0 {
+            scene.world.run_for(Duration::from_millis(1));
+        }
+    }
+    scene.world.run_for(SOON);
+    counts.iter().map(|it| it.get()).collect()
+}
+
+#[test]
+fn a_busy_inbox_pushes_every_note_to_standbys_too_but_is_no_amplifier() {
+    let pushes = pushes_to(3);
+    assert!(pushes.iter().all(|it| *it >= 3 * 6000), "{pushes:?}");
+    let bytes = pushes_to(16).iter().sum::<usize>() / 7 * thistle_money::NOTE_BYTES;
+    assert!(
+        bytes < 6000 * thistle_money::NOTE_BYTES + (12 << 20),
+        "{bytes} bytes from each member"
+    );
+}
+
 #[test]
 fn a_busy_inboxs_watcher_gets_every_note_pushed_by_three_members_within_its_share() {
     let mut scene = Scene::new(7);

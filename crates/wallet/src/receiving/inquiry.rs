@@ -83,6 +83,9 @@ impl Inquiry<'_> {
         let (receiving, wary_until) = (self.receiving, &self.receiving.wary_until);
         let mut locks =
             Vec::from_iter(Lock::all(parents).filter(|it| receiving.certificate(*it).is_none()));
+        if locks.is_empty() {
+            return Settles::Saved;
+        }
         let linger = if self.is_contested { SHORT_LINGER } else { CONTESTED_AFTER };
         let mut found = Settles::Saved;
         if let Some(lock) = locks.pop_if(|_| receiving.now() < wary_until.get()) {
