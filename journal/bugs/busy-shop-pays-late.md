@@ -1,11 +1,26 @@
 # A busy shop's own payments wait for its unlogged income
 
-**Open.** **Found by** an independent tester (a model) of the limits.
+**Fixed.** **Found by** an independent tester (a model) of the limits.
 
-**How it shows.** A wallet on a third of a core received 1,500 coins a second. Its own payments took 18 to 30 s, and its customers' 1 to 3 s. With a whole core they took under 0.5 s.
+**How it showed.** A wallet on a third of a core received 1,500 coins a second. Its own payments took 18 to 30 s, and its customers' 1 to 3 s.
 
-**Cause.** An intent is logged after all chores. Crediting needs no log, so on a full thread the chores pile up. Merges add to them, and `merge_at_leisure` speeds up as credits slow down.
+**Cause.** Three things stood in front of a payment.
 
-**Left to try.** Begin no merge while the log is behind: in a trial on half a core, that cut the worst median from 2.7–10.7 s to 1.6 s. A bound on waiting chores only moved the wait to the customers.
+1. Its intent was logged after all unlogged income, which credits could pile up without bound.
+2. Merges took what credits left of 2,000 coins a second, so they sped up just as the thread was full. A shop that was offered 2,500 sales a second on five shared cores fell to 1,500 once they began.
+3. A server's first pass over its coins ran at full speed from the 257th coin on, although nobody waited for it.
 
-**Test.** `a_shop_that_has_credited_a_rush_pays_about_as_soon_as_a_calm_one`, in `crates/wallet/tests/wallet/rushes.rs`, is expected to fail. It does not tell the chores' share from the merges'.
+**Fix.**
+
+1. An intent [passes that income](../../docs/log.md#the-backlog). While over 65,536 chores wait for a log that is getting on, notes stay in their inboxes, and long before that fewer invoices are made at once.
+2. Merges that nobody waits for are upkeep. For 5 s after the host was behind one runs at a time, and none while another copy writes the log.
+3. Passes are upkeep, and ask after 32 coins a second while the host is behind. The first is hurried only in a lull, or for a balance that waits.
+
+With the first two alone, the test's payment still took 1.4 s against a calm 0.25.
+
+**Result.** In the worst 10 s of the tester's script, the median of the shop's own payments was 1.4 s, and that of all 1.2 s. That was one run, on a crowded machine.
+
+**What it costs.** A shop that stays behind merges about 25 coins a second. After a start during a rush, the first balance may wait for most of the first pass.
+
+**Tests.** `a_shop_that_has_credited_a_rush_pays_about_as_soon_as_a_calm_one`, in `crates/wallet/tests/wallet/rushes.rs`, was expected to fail, and is otherwise unchanged.
+`intake.rs` beside it has the merges, the passes and the invoices. No test reaches the bound of 65,536.
