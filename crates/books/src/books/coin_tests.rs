@@ -41,7 +41,10 @@ fn coins_are_offered_in_order_whichever_of_them_are_in_memory() {
         let expected = coins.iter().filter(|it| it.0 >= least).take(limit);
         let found = offered(books, End::Smallest, least, limit);
         assert!(found.iter().eq(expected), "in round {round}");
-        assert!(offered(books, End::Largest, 0, 9).iter().eq(coins.iter().rev().take(9)));
+        // Equal amounts come in any order.
+        let largest = offered(books, End::Largest, 0, 400);
+        assert!(largest.iter().all(|it| coins.contains(it)));
+        assert!(largest.iter().map(|it| it.0).eq(coins.iter().rev().take(400).map(|it| it.0)));
         for coin in found.iter().take(2000) {
             books.retire_coin(&coin.1).unwrap();
             coins.remove(coin);
