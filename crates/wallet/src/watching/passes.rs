@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use thistle_books::WalletError;
+use thistle_books::{Direction, WalletError};
 use thistle_client::Rank;
 use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
@@ -124,14 +124,18 @@ impl Watching {
             Search::new(self).check_spending().await.map(|()| 0)
         })
         .await?;
+        let entries = self.entries_made();
         let is_of_use =
             || self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings;
         let (mut last, mut unheard): (Option<(u64, OneTimeKey)>, _) = (None, VecDeque::new());
         while is_of_use() {
             let (limit, gap) = pace();
-            let (lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
+            let (mut lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
             let is_last = lot.len() < limit;
             last = lot.last().copied();
+            // It owes nothing for later payments, which may come faster than it can ask.
+            let entry = |key: &_| self.read(|books| books.sequence_of(Direction::In, key));
+            lot.retain(|(_, key)| !matches!(entry(key), Ok(Some(it)) if it > entries));
             if !is_answered(self.dispatcher.check_some_coins(lot.clone()).await)? {
                 unheard.push_back(lot);
             }

@@ -50,6 +50,18 @@ fn a_pass_gives_way_while_the_host_is_behind() {
 }
 
 #[test]
+fn a_pass_asks_after_no_payment_that_came_in_meanwhile() {
+    let (mut town, shop) = watched_shop(1500);
+    let (payer, before) = (town.restore(3), recent(&mut town, &shop).coins_checked_unix_ms);
+    let questions = count_requests(&mut town, &shop, is_question);
+    assert!(town.world.run_until(60 * SECOND, |_| questions.get() > 0));
+    shower(&mut town, &payer, &shop, 1000, 1);
+    town.world.run_for(30 * SECOND);
+    assert!(recent(&mut town, &shop).coins_checked_unix_ms > before);
+    assert_eq!(questions.get(), 7 * 1501);
+}
+
+#[test]
 fn a_new_invoice_waits_for_no_attempt_at_other_notes() {
     let (mut town, payer, shop) = served_shop();
     deafen(&mut town, &shop);
