@@ -1,6 +1,6 @@
 # A busy shop's own payments wait for its unlogged income
 
-**Fixed.** **Found by** an independent tester (a model) of the limits.
+**Mostly fixed.** The tester's script passed once and failed once. **Found by** an independent tester (a model) of the limits.
 
 **How it showed.** A wallet on a third of a core received 1,500 coins a second. Its own payments took 18 to 30 s, and its customers' 1 to 3 s.
 
@@ -18,9 +18,12 @@
 
 With the first two alone, the test's payment still took 1.4 s against a calm 0.25.
 
-**Result.** In the worst 10 s of the tester's script, the median of the shop's own payments was 1.4 s, and that of all 1.2 s. That was one run, on a crowded machine.
+**Result.** Both runs were on a crowded machine. In the worst 10 s, the median of the shop's own payments was 1.4 s in the first, and **6.4 s in the second,** while that of all was 2.1 s. The script allows 3 s, or three times that.
+Its control passed, with under 0.6 s. The second run had a later build, and we did not trace it.
+
+**Left to try.** A payment out has more steps than a credit, and on a full thread each may stand behind up to 4,096 credits. Fewer could be tried at once while a payment waits.
 
 **What it costs.** A shop that stays behind merges about 25 coins a second. After a start during a rush, the first balance may wait for most of the first pass.
 
 **Tests.** `a_shop_that_has_credited_a_rush_pays_about_as_soon_as_a_calm_one`, in `crates/wallet/tests/wallet/rushes.rs`, was expected to fail, and is otherwise unchanged.
-`intake.rs` beside it has the merges, the passes and the invoices. No test reaches the bound of 65,536.
+`intake.rs` beside it has the merges, the passes and the invoices. No test reaches the bound of 65,536, and none shows what is left.
