@@ -1,6 +1,6 @@
 # What held a shop to 3,400 sales a second
 
-**A served shop now holds 4,500 invoiced sales a second for ten minutes, and takes about 5,800 for 40 s. The goal of 6,000 is missed, and by far with a standby and payments of its own, where it took 2,900.**
+**A served shop held 4,500 invoiced sales a second for ten minutes, and took about 5,800 for 40 s. That build had one change to the log which we then took out, and no run was repeated without it. The goal of 6,000 is missed, and by far with a standby and payments of its own, where it took 2,900.**
 The first limit was not the wallet's thread, but the bytes that its inbox's members would send it.
 
 ## The problem
@@ -54,8 +54,10 @@ Meanwhile more invoices gathered, for a larger burst. A quicker thread only made
 | Pacing the answers to invoices | Not built. It leaves no room for a standby |
 
 **Next came the log.** A page took 130 ms, but an entry 400. Every 8th page links to the 7 before it, and waited for them to be stored, and every 64th for two such rounds. All later entries waited with it.
-A name is known before its page is sent, so such a page now goes beside the others, and again if one of them draws another salt.
-At first it did so on any link, and `none_of_three_copies_with_streams_of_pages_waits_5_s` failed, which we did not trace. It now needs a window of 8 pages, below which there is little to gain.
+A name is known before its page is sent. So with [`early-links.patch`](../experiments/busy-shop/early-links.patch) such a page goes beside the others, and again if one of them draws another salt.
+
+**It is not in the product.** On every link it failed `none_of_three_copies_with_streams_of_pages_waits_5_s`. Limited to windows of 8 pages it passed all the log's tests, but on top of later changes
+`a_narrow_lossy_link_carries_large_pages_both_ways` read in 52.5 s, where 50 are allowed and 45.8 are usual. We traced neither, and never timed it by itself at a shop.
 
 ## Overload
 
@@ -65,7 +67,7 @@ A watch-only shop's invoices share one reading of the log, where each decoded it
 
 ## The result
 
-Each row is **one run** of `measure.py` on an idle 32-core VM, with thin LTO and the stores in memory. The build lacked the last change below, and that day's later changes to the log's turns. The runs above had no LTO, so a part of the gain is the compiler's.
+Each row is **one run** of `measure.py` on an idle 32-core VM, with thin LTO and the stores in memory. The build **had `early-links.patch`,** and lacked the change to passes below. The runs above had no LTO, so a part of the gain is the compiler's.
 Waits are the p50 and p99 in ms, and include making the invoice.
 
 | Load | Paid a second | Until the event | The thread, µs a sale | The shop's MiB |
@@ -78,7 +80,7 @@ Waits are the p50 and p99 in ms, and include making the invoice.
 All but the second had no violation. That one was stopped before its balance was `complete`, since the first pass also asked after each new coin, and coins came faster than it could ask.
 A pass now leaves out later payments. We did not repeat the run. No rate between 4,500 and 5,800 was tried for long, nor twice the capacity for a whole minute, and we did not time the calm afterwards.
 
-On five shared cores, with 7 nodes and 2,000 sales a second for 20 s, the first build and this one ran in turn. An invoice's median was 385, 397 and 416 ms before, and 311, 293 and 306 after.
+On five shared cores, with 7 nodes and 2,000 sales a second for 20 s, the first build and that one ran in turn. An invoice's median was 385, 397 and 416 ms before, and 311, 293 and 306 after.
 The thread took 176, 172 and 172 µs before, and 155, 162 and 171 after. A payer's memory rose from 105 MiB to 122.
 
 ## What it costs
@@ -90,4 +92,4 @@ A node may send up to 8 MiB a second more, while it is being sent as much. A sto
 1. **A standby, or the shop's own payments.** That run's thread was 40 to 45% busy, so something still waits. We did not trace it, nor run the two apart. The first place to look is the listings of two copies in one subnet, and the next the pauses for a moment.
 2. **The thread,** at 125 to 160 µs, which is five times our estimate of the least. The C library's allocator is about a fifth of it, and copying memory 8%.
    mimalloc took it from 154 to 127 µs, once. It is the nodes' program too, and they [take more memory with it](transport.md), so we left it.
-3. **The log's bytes.** No run had a real link.
+3. **The log's pages with links,** as above, and its bytes. No run had a real link.
