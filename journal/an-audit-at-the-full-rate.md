@@ -20,8 +20,8 @@ The scripted figures are of `cargo bench -p thistle-audit --bench follow`, at 80
 
 | Cause | How it showed | Change | Gain |
 |---|---|---|---|
-| [Chains were read link by link](bugs/the-audit-reads-chains-link-by-link.md) | 20 s of a round with nothing on the link | A missing ancestor waits a round | 7,222 single reads to 133 |
-| All members' long logs were read at once, and the reports that lacked a majority outgrew their room | A profile full of that table's upkeep, and a round that read 8,000 spends in 32 s | Fewer members at once, the more each has to tell | With the first: the worst round read 4,200 spends a second, not 250 |
+| [Chains were read link by link](bugs/the-audit-reads-chains-link-by-link.md) | 20 s of a round with nothing on the link | A missing ancestor waits a round | 7,222 single reads in the load's first 95,000 spends, and then 133 in 230,000 |
+| All members' long logs were read at once, and the reports that lacked a majority outgrew their room | A profile full of that table's upkeep, and a round that read 8,000 spends in 32 s | Fewer members at once, the more each has to tell | With the first: the worst round read 2,700 spends a second, not 250 |
 | [A busy inbox hid its members' news](bugs/a-busy-inbox-blinds-the-audit.md) | One zone was incomplete in every round, which cost 10 s each | Pages pass over notes | Not measured |
 | A long round's rows left memory before they were judged | A profile with reads of the disk, and 20 s of judging | Judge as spends come | Not measured in long rounds |
 | Each output of a payout copied all its thousand outputs | `memmove` led the profile | A common case that copies nothing | With the last, and cheaper hashing and fetching: a tenth, on the script |
@@ -32,7 +32,7 @@ The first run's rounds under the load were 52, 30 and 32 s, and fell ever furthe
 ## The count
 
 It scanned the cache twice, and looked up every unspent output, to find that nearly all are absent. A follower now scans once, and a Bloom filter of 32 MiB answers for absent keys.
-For 2.4 million scripted spends it took 24.6 s of CPU, and then 8.3, once each. That is 10 µs a spend where the full size took 84, which I did not reproduce, and no rehearsal on VMs reached the count.
+For 2.4 million scripted spends it took 24.6 s of CPU, and then 8.3. Side by side, 1.3 million took 13.0 and 3.6. The old count thus took 10 µs a spend where the full size took 84, which I did not reproduce, and no rehearsal on VMs reached the count.
 So the count now makes its few requests first, and says when it needs the network no more. The lab stops the nodes then.
 
 The cache also syncs in the background. That and the filter showed no gain in the rounds' CPU time on the script (5.6 s before and after). They stay for the count, and for a slow disk.

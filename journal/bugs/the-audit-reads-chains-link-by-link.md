@@ -8,6 +8,6 @@
 
 **Fix.** Such a transaction waits for the next round, and only then is anything read.
 
-**Tests.** `crates/audit/tests/audit/following.rs`. They were not seen failing. On real machines, single reads fell from 7,222 to 133 for as many spends.
+**Tests.** `crates/audit/tests/audit/following.rs`. They were not seen failing. On real machines, the load's first 95,000 spends had taken 7,222 single reads, and its first 230,000 then took 133.
 
 **Cost.** A spend with a missing parent is blamed one round later.
