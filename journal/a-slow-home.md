@@ -18,7 +18,7 @@ So in the log it is the slower of two homes. The third was asked only after a ti
 ## What was built
 
 - **A lone intent goes to all three homes at once.** The third would get it a second later anyway, so the requests are the same. That covers 83% of the intents of `peak`. A server's and a command's are soon followed by a head that the third gets instead.
-- **On a steady link the third is asked a third of a round trip after the usual time.** On any link, that sent an upload over a full one 2% past its test's limit. It also shortened lossy copies' timeouts, and so raised their ranks: a sound copy waited over 5 s in 4 worlds of 96, and before in none.
+- **On a steady link the third is asked a third of a round trip after the usual time.** On any link, that sent an upload over a full one 2% past its test's limit.
 
 In virtual time at 100 ms, beside a slow home, a lone entry takes one round trip. Any other takes under 250 ms beside a silent one.
 

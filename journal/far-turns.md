@@ -6,7 +6,7 @@
 | `X` | Option | Kept |
 |---|---|---|
 | `even` | A waiting copy spreads its looks over its round trip. Three at once had left it blind for 600 ms of 800 | Yes |
-| `start` | A bid that was seen to appear has three of the waiter's round trips from then, whatever term it bears | Yes |
+| `start` | A bid that was seen to appear has three of the waiter's round trips from then, whatever term it bears | Yes, unless the waiter's own link is lossy |
 | `alive` | And 3 s, once a head shows that its link works | Only if that head is prompt. Lossy copies get one through in the end |
 | `flat` | 3 s in any case | No: beside two lossy copies a sound one waited 5.4 s |
 | `shift` | A contested head names the term in which rivals will see it. In an earlier one they had both waited for nothing, and tied | Yes |
@@ -47,3 +47,16 @@ The longest payment of three copies whose pieces take 1.5 s longer to store. The
 At ordinary speed, the longest payment in 100 worlds is now 5.5 s, where the test allows 6.6.
 
 We had guessed that the first of these would do, since the trace of the one bad world at ordinary speed showed nothing else.
+
+## What it costs beside lossy copies
+
+A sound copy's longest wait beside two that lose 40%, in 160 worlds at 2 and 20 ms. The test plays two such worlds, and allows 5 s.
+
+| | The longest, s | Worlds that reached 5 s |
+|---|---|---|
+| With these options off | 4.6 | 0 |
+| With all that were kept | 7.0 | 5 |
+| **But a lossy waiter goes by terms alone** | 5.0 | 1 |
+| Nor has an unsteady one any other option | 5.3 | 2, and large intents waited 18.8 s |
+
+So **that tail is still a little longer than it was.** We first blamed [the early third home](a-slow-home.md), whose removal changed nothing. Why a lossy waiter's patience matters was not traced.

@@ -83,6 +83,11 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
+    /// Whether the usual answer takes a resend.
+    fn is_lossy(self) -> bool {
+        self.usual > self.quickest * 2 + Duration::from_millis(60)
+    }
+
     /// Whether answers seldom meet a queue or a loss. The timeout may yet be long, for a far copy or for want of samples.
     pub fn is_steady(self) -> bool {
         self.usual < Duration::from_secs(1).min(self.quickest * 5 / 4)
@@ -114,10 +119,13 @@ struct Holder {
 
 impl Holder {
     /// A bid may bear a term that is long over, so one that was seen to appear has its time from then.
+    /// A lossy copy sees bids late, so its count would begin late too.
     fn has_time_to_start(&self, now: Time, pace: Pace) -> bool {
         let most = Duration::from_secs(STARTING_TERMS.into());
         let time = if self.is_prompt { most } else { most.min(pace.usual * STARTING_ROUND_TRIPS) };
-        self.stage == Stage::Starting && self.appeared_at.is_some_and(|it| now < it + time)
+        !pace.is_lossy()
+            && self.stage == Stage::Starting
+            && self.appeared_at.is_some_and(|it| now < it + time)
     }
 }
 
