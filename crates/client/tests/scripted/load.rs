@@ -256,12 +256,16 @@ fn payments_regain_their_rate_within_seconds_of_a_slow_spell_at_the_nodes() {
 fn a_host_does_not_take_its_own_pauses_for_a_full_link() {
     let (mut stage, ..) = warm();
     stage.members.values_mut().for_each(|member| member.delay = Duration::from_millis(100));
+    // Their answers are still under way when the host wakes, so its load never seems light.
+    stage.members.values_mut().take(2).for_each(|member| member.delay = Duration::from_millis(800));
     stage.client().spawn(read_all(stage.client(), 10_000));
     stage.pass(Duration::from_secs(2));
     for _ in 0..20 {
-        stage.now = stage.now + Duration::from_secs(1);
-        stage.pass(Duration::from_millis(130));
+        stage.now = stage.now + Duration::from_millis(600);
+        let before = stage.host.stats().requests;
+        stage.pass(Duration::from_millis(100));
         assert!(!stage.client().is_network_busy());
+        assert!(stage.host.stats().requests - before >= 7 * 100, "its windows have narrowed");
     }
 }
 
