@@ -180,7 +180,8 @@ impl Machine for Host {
         links.advance(self.client.now());
         let due =
             links.next_deadline().into_iter().chain(self.client.shared.executor.next_deadline());
-        links.window.pauses.expect(due.min());
+        let is_loaded = links.window.is_loaded();
+        links.window.pauses.expect(self.client.now(), due.min(), is_loaded);
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
@@ -194,10 +195,15 @@ impl Machine for Host {
     fn next_deadline(&self) -> Option<Time> {
         let links = self.client.links();
         let output = links.has_output(self.client.now()).then(|| self.client.now());
-        [output, links.next_deadline(), self.client.shared.executor.next_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            output,
+            links.next_deadline(),
+            links.window.pauses.pulse,
+            self.client.shared.executor.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// A client answers nobody. It sends only to nodes that it chose.

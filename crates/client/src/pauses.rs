@@ -12,12 +12,16 @@ use thistle_protocol::pace::SLOW;
 const SHORTEST: Duration = Duration::from_millis(20);
 /// A thread that is this late twice in a row has more work than it can do. Once may be the machine's fault.
 const LONG: Duration = Duration::from_millis(100);
+/// Under load a host wants a turn this often, or a pause that ends before its next timer would go unseen.
+const PULSE: Duration = Duration::from_millis(50);
 const REMEMBERED: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Pauses {
     /// When the next turn should begin.
     due: Option<Time>,
+    /// When it should only for that.
+    pub pulse: Option<Time>,
     /// When each began and ended. The latest is last.
     past: VecDeque<(Time, Time)>,
     /// The last two long ones.
@@ -26,8 +30,9 @@ pub(crate) struct Pauses {
 
 impl Pauses {
     /// A turn has ended.
-    pub fn expect(&mut self, due: Option<Time>) {
-        self.due = due;
+    pub fn expect(&mut self, now: Time, due: Option<Time>, is_loaded: bool) {
+        self.pulse = is_loaded.then(|| now + PULSE);
+        self.due = due.into_iter().chain(self.pulse).min();
     }
 
     /// The host has been told the time.

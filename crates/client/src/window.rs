@@ -131,6 +131,11 @@ impl Window {
         Self { sizes: [FIRST_BYTES; _], ..Self::default() }
     }
 
+    /// Whether many short calls are under way. Those are what a pause makes late.
+    pub fn is_loaded(&self) -> bool {
+        self.used[Class::Short as usize] >= LEAST_BYTES
+    }
+
     fn used(&self) -> usize {
         self.used.iter().sum()
     }
