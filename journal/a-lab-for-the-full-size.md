@@ -55,4 +55,7 @@ The list showed that an overloaded fleet seals slowly. In the first run's burst,
 ## What stands in the way
 
 - Frozen coins and unreadable spends are judged by the cells that are stalled when the run hears of them or ends. A cell that reopens during the last checks makes false `balance` violations. The first run, which its limit ended early, had 682 of that rule. Of the 100 wallets that it lists, 48 had a coin or its parent in one such cell.
+- All stages were played twice with 25 sites on 3 cores, on 160 nodes of which a provider had a fifth. It froze a sixth of the cells, and both runs ended at their limit with a repair still being timed.
+  The first broke no rule. The second, of the final code, had 24 unreadable spends and 2 wrong balances, which I have not traced. Eight of its stalls had seven unsealed members to the end, and one of those began only after the evictions.
+  The lab knows only the groups that a fault or a survey found broken, so it may not have excused that one.
 - The leader has not been tried beside 40,000 nodes that lose a fifth.
