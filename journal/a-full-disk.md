@@ -76,7 +76,7 @@ Rows in one group ran on one host. No run had a violation. The later groups also
 With seed 906, `half` had a p50 of 307 ms and a p99 of 415, which is no gain. `phones` had 336 and 349 with 116 syncs, as before.
 A payment of `peak` took 180 KB where it had taken 160. Longer heads are the likely cause. Wallets used 6.8 ms of CPU with seed 905, and 5.9 with the old limit.
 
-Those last seconds are short of cores. The profile had these in use, on a host without AVX-512:
+Those last seconds are short of cores, and [later timers](a-jammed-disk.md) showed that the disk is held back again too. The profile had these in use, on a host without AVX-512:
 
 | Seconds | Wallets | Nodes that stayed | Restarted nodes | The trees' flushes and merges | All |
 |---|---|---|---|---|---|

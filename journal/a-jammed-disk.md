@@ -1,7 +1,7 @@
 # A jammed disk
 
 **The problem.** [`peak`](figures-of-0.7.0.md) had a p99 of 561 to 859 ms on 0.7.0, and the goal is 450. Without LTO, or on a busy host, every payment of its last 15 s took over a second.
-[We had blamed the cores.](a-full-disk.md#all-of-peak) **Most of it was the disk, which jammed when 32 nodes restarted, and stayed so.** That jam now ends. The goal is still **missed.**
+[We had blamed the cores.](a-full-disk.md#all-of-peak) **But the disk also jammed when 32 nodes restarted, and stayed so.** That jam now ends. The goal is still **missed.**
 
 ## Method
 
@@ -54,14 +54,28 @@ Without LTO, seed 9301, in this order. All have 3 to 5.
 
 So either keeps the disk from jamming, and the p99 follows the host. What was left lay in the 6 s after the restart, on full cores.
 
+A last series, without LTO, met a busy host. It also tried again to let nodes give way while they catch up outside their groups, now by their waits for a core. Its memory had been touched beforehand.
+
+| Seed | Giving way | p50; p99, ms | Longest sync, as a mean of 3 s | The worst second | Stolen, s |
+|---|---|---|---|---|---|
+| 9401 | Yes | 460; 3,304 | 50 | 54 | 326 |
+| | No, as built | 521; 2,212 | 23 | 45 | 320 |
+| 9402 | No, as built | 370; 1,509 | 20 | 46 | 63 |
+| | Yes | 370; 1,837 | 33 | 57 | 125 |
+
+With as much stolen, syncs had taken 120 to 165 ms from the restart on, in two runs, and the p99 was 4,195 and 1,924. So the jam is gone, but **no lower p99 is shown against the old code on one host,** and none with LTO. Changes 3 to 5 were not timed alone.
+
+**Giving way lost again.** It moved the worst seconds by about 10, and they were no better. So the copying is probably not the costly part, but the return of 32 nodes to their groups at once.
+In those seconds the slowest payments also wait 30 to 120 ms for their wallet's thread. What a change of groups costs wallets, and spacing such returns, are the next things to try.
+
 ## The store's writes in a long rush
 
 A bare store took 1 GiB of records of 1 KiB under random keys, at 8 MB a second, in memory. `experiments/commits/written.patch` has the program. The figures are bytes written for each byte stored, without the spare journal.
 
 | | The first 128 MiB | The last | In all | A miss, µs |
 |---|---|---|---|---|
-| Journals of 2 MiB | 6.0 | 16.0 | 13.0 | 2.2 |
-| A busy node's, of 8 MiB | 2.6 | 9.9 | 7.0 | 2.5 |
+| Journals of 2 MiB, twice | 6.0, 5.8 | 16.0, 16.6 | 13.0, 13.0 | 2.2, 2.4 |
+| A busy node's, of 8 MiB | 2.6, 2.6 | 9.9, 9.9 | 7.0, 7.0 | 2.5, 2.3 |
 
 So the writes are about halved, and **they still grow.** [The shop's rush of ten minutes](a-long-rush.md) was not run again. Most of its bytes are probably pages, which never change, so keeping long values out of the merges should gain more. That needs a new format.
 A `peak` of 60 s now ends before most nodes' first large merge, which flatters it. A longer one was not run.
