@@ -37,3 +37,5 @@ The last step of the script of wrong-date-locks-limited-token moves only the ser
 **What is left.** A reboot passes for a day's rest if the machine's date and the nodes' are both ahead after it, or were both behind before it. One machine that runs the server and most nodes has only one date.
 The disk and all clocks are then as after a real night, for which `with_right_dates_the_count_is_exact_and_with_one_wrong_it_is_never_too_low` demands a fresh limit. So no rule passes both tests.
 To count every such charge is the first option above, which cuts the limit of each till that is off at night. `nor_do_two_wrong_dates` in `crates/serve/src/allowance/tests.rs` is expected to fail.
+
+**Review.** An independent tester (a model) read this argument. It holds if both dates are ahead. If both are behind after an earlier boot with the right date, the disk has seen dates go backwards, so a rule could go by uptime then. That is left to try.

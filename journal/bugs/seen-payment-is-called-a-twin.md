@@ -18,3 +18,5 @@ That copy leaves no trace, so the request and all that this copy can read are eq
 | Take a history's cursor as `since`, whose digest proves the order | Sound, but it is a new form of request, and does nothing for a program that sends a key |
 
 **Test.** `the_last_key_that_a_copy_lists_covers_the_payments_that_overlapped_with_it`, in `crates/wallet/tests/wallet/twins.rs`, is expected to fail.
+
+**Review.** An independent tester (a model) read this argument. It holds only while `since` is a key. A cursor, as weighed above, would be a fix, and is left to try.

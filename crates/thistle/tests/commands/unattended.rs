@@ -158,6 +158,23 @@ fn a_supervisor_starts_a_node_while_the_disk_of_another_hangs() {
 }
 
 #[test]
+fn an_upgrade_passes_over_a_node_whose_settings_cannot_be_read_for_a_hung_disk() {
+    let (mut nodes, folder) = network();
+    nodes.remove(0);
+    link(&folder, &["n0"]);
+    let _run = supervise(&folder, "--log info");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    install(&folder);
+    let settings = folder.path("n0/node.toml");
+    fs::remove_file(&settings).unwrap();
+    assert!(Command::new("mkfifo").arg(&settings).status().unwrap().success());
+    let mut upgrade = installed(&folder, "nodes upgrade").stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the upgrade ends", || upgrade.try_wait().unwrap().is_some());
+    let said = String::from_utf8(upgrade.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("passed over") && said.contains("disk does not answer"), "{said}");
+}
+
+#[test]
 fn an_upgrade_replaces_the_supervisor_or_says_that_it_needs_a_restart() {
     let (mut nodes, folder) = network();
     nodes.remove(0);

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_daemon::{NodeDirectory, control};
 use thistle_node::{CellState, Phase, Status};
@@ -11,7 +11,7 @@ use thistle_program::files::{Readers, replace};
 use thistle_program::output::{Format, notice};
 
 use super::folder::{Build, Folder, Launch, Run};
-use super::lookouts::{HANGS, hangs};
+use super::lookouts::HANGS;
 
 const POLL: Duration = Duration::from_millis(100);
 /// The most that it waits for a node that was out of work before.
@@ -111,8 +111,6 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
 /// The nodes that run but are no members or hear nobody, where this program is not to blame.
 fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
     let names = Vec::from_iter(run.nodes.keys().cloned());
-    let look =
-        |path: &Path| Some(control::probe(path).and_then(|()| control::status(path)).ok()?.node);
     let is_idle = |it: Status| {
         let mut others_heard = it.cells.iter().map(|cell| {
             cell.members.iter().filter(|peer| !cell.unheard.contains(peer)).count() > 1
@@ -120,7 +118,8 @@ fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
         matches!(it.phase, Phase::Starting | Phase::Joining)
             || !it.cells.is_empty() && !others_heard.any(|heard| heard)
     };
-    let states = Vec::from_iter(folder.ask(&names, look).into_iter().map(|it| it?.map(is_idle)));
+    let states =
+        Vec::from_iter(folder.ask(&names, probed_status).into_iter().map(|it| it?.map(is_idle)));
     let that_are =
         |idle| names.iter().zip(&states).filter(move |it| *it.1 == Some(idle)).map(|it| it.0);
     let has_program = |name: &String| run.nodes[name].program == Some(build);
@@ -145,9 +144,12 @@ fn restart(
     patience: Duration,
     restarts_all: bool,
 ) -> Result<Outcome> {
-    let path = folder.node(name);
-    ensure!(!hangs(&path), HANGS);
-    ensure!(!is_missing(&path), "{} leads to no node or no store; mount its disk", path.display());
+    let shown = folder.node(name);
+    ensure!(
+        !ask(folder, name, is_missing)?,
+        "{} leads to no node or no store; mount its disk",
+        shown.display()
+    );
     if launch.program == Some(build) && launch.failure.is_none() {
         let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
         await_start(folder, name, None, patience, is_well)?;
@@ -155,17 +157,30 @@ fn restart(
             return Ok(Outcome::Current);
         }
     }
-    let look = || Some(control::probe(&path).and_then(|()| control::status(&path)).ok()?.node);
-    if !await_calm(look, patience) || is_needed(&path) {
+    let look = || ask(folder, name, probed_status).ok().flatten();
+    if !await_calm(look, patience) || ask(folder, name, is_needed)? {
         return Ok(Outcome::Needed);
     }
     notice!("restarting node {name}");
-    let was_at_work = control::status(&path).is_ok_and(|it| is_at_work(&it.node));
+    let was_at_work = ask(folder, name, status)?.is_some_and(|it| is_at_work(&it));
     replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
     // One that stands aside may still be in a group, until its neighbours have heard.
     let is_back = |it: &Status| it.is_at_rest() && (it.unsealed == 0 || !it.stalled.is_empty());
     await_start(folder, name, Some(launch.number), patience, |it| is_back(it) || !was_at_work)?;
     Ok(Outcome::Restarted)
+}
+
+/// Every look at a node goes through this, since its disk may begin to hang at any time.
+fn ask<T: Send + 'static>(folder: &Folder, name: &str, question: fn(&Path) -> T) -> Result<T> {
+    folder.ask(&[name.to_owned()], question).pop().flatten().context(HANGS)
+}
+
+fn status(node: &Path) -> Option<Status> {
+    Some(control::status(node).ok()?.node)
+}
+
+fn probed_status(node: &Path) -> Option<Status> {
+    control::probe(node).ok().and_then(|()| status(node))
 }
 
 /// Whether the node is at rest, or soon will be.
@@ -193,8 +208,7 @@ fn is_missing(node: &Path) -> bool {
 
 /// Whether the node has lost its disk, or began to fail by itself.
 fn was_broken(folder: &Folder, name: &str) -> Result<bool> {
-    Ok(hangs(&folder.node(name))
-        || is_missing(&folder.node(name))
+    Ok(ask(folder, name, is_missing).unwrap_or(true)
         || folder.read_run()?.nodes.get(name).is_some_and(|launch| launch.was_failing))
 }
 
@@ -229,8 +243,8 @@ fn await_start(
             if let Some(failure) = launch.failure {
                 bail!(failure);
             }
-            let status = control::status(&folder.node(name));
-            if status.is_ok_and(|it| it.node.phase != Phase::Starting && is_well(&it.node)) {
+            let status = ask(folder, name, status)?;
+            if status.is_some_and(|it| it.phase != Phase::Starting && is_well(&it)) {
                 return Ok(());
             }
         }
