@@ -72,6 +72,7 @@ fn take_write<'a>(bytes: &mut &'a [u8]) -> Option<Write<'a>> {
     }
 }
 
+#[cfg(unix)]
 fn are_writes(mut bytes: &[u8]) -> bool {
     while !bytes.is_empty() {
         if take_write(&mut bytes).is_none() {
@@ -98,6 +99,7 @@ impl<'a> Sealed<'a> {
     }
 
     /// The first intact frame anywhere in `bytes` whose number is among `numbers`.
+    #[cfg(unix)]
     pub fn find(bytes: &'a [u8], salt: u64, numbers: Range<u64>) -> Option<Self> {
         // Stored values are full of small numbers, and the checksum of each could take megabytes.
         let is_likely = |start: &usize| {
