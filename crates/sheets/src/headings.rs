@@ -21,9 +21,11 @@ pub fn resembles_memo(name: &str) -> bool {
 
 /// Whether a column of this name holds words, so that a number there could not be right.
 pub fn is_of_words(name: &str) -> bool {
-    const WORDS: [&str; 15] = [
+    const WORDS: [&str; 18] = [
         "first",
         "last",
+        "payee",
+        "recipient",
         "company",
         "team",
         "department",
@@ -31,11 +33,12 @@ pub fn is_of_words(name: &str) -> bool {
         "city",
         "country",
         "email",
+        "emailaddress",
         "note",
         "notes",
         "comment",
         "description",
-        "month",
+        "currency",
         "status",
     ];
     let letters: String = name.to_lowercase().chars().filter(|it| it.is_alphabetic()).collect();

@@ -791,10 +791,51 @@ mod tests {
     }
 
     #[test]
+    fn an_empty_last_cell_does_not_show_that_other_rows_are_in_place() {
+        let rows = "@,King,Ada,99.5,12\n@,Li,Bo,98.5,13\n@,Acme,97.5,14,\n";
+        let text = format!("address,name,uptime,amount,memo\n{rows}");
+        assert_refused(&text, "row 2: the amount may be 99.5 or 12");
+    }
+
+    #[test]
+    fn one_text_before_the_amount_is_in_no_doubt() {
+        for text in [
+            "address,id,who,amount,hours\n@,17,Ada,12.5,40\n",
+            "address,id,created,amount,fee\n@,17,2027-01-05T10:00:00Z,12.5,1\n",
+            "address,id,day,who,hours,amount,memo\n@,17,2027-01-05,Ada,40,12.5,4711\n",
+        ] {
+            assert_eq!(rows(fill(text).as_bytes()), Ok(vec![(2, 12_500_000)]), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_second_text_is_in_place_only_under_a_heading_that_takes_no_numbers() {
+        let file = |heading| format!("address,name,{heading},amount,invoice\n@,Ada,X,3.0,4711\n");
+        for heading in ["currency", "Email Address", "payee"] {
+            assert_eq!(rows(fill(&file(heading)).as_bytes()), Ok(vec![(2, 3_000_000)]));
+        }
+        assert_refused(&file("month"), "row 2: the amount may be 3.0 or 4711");
+    }
+
+    #[test]
     #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
     fn a_name_that_ends_in_a_separator_and_a_number_moves_no_cell_unseen() {
         let read = rows(fill("address,name,uptime,amount,memo\n@,Node 1,2,99.5,12\n").as_bytes());
         assert!(read.is_err(), "the uptime is paid");
+    }
+
+    #[test]
+    #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
+    fn nor_does_one_that_begins_with_a_number_and_a_separator() {
+        let read = rows(fill("address,name,uptime,amount,memo\n@,1,Acme,99.5,12\n").as_bytes());
+        assert!(read.is_err(), "the uptime is paid");
+    }
+
+    #[test]
+    #[should_panic(expected = "the uptime is paid")] // Known bug: comma-in-a-name-pays-another-column
+    fn nor_does_a_word_in_a_column_of_numbers_hide_that_other_rows_have_moved() {
+        let text = "address,name,uptime,amount,memo\n@,King,Ada,99.5,12\n@,Acme,none,14,\n";
+        assert!(rows(fill(text).as_bytes()).is_err(), "the uptime is paid");
     }
 
     #[test]

@@ -35,7 +35,7 @@ impl Shifts {
         let mut shifts =
             Self { columns, delimiter, has_numbers, has_dates, holds_words, keeps_empty_cells };
         for row in rows {
-            if keeps_empty_cells || shifts.later_number(row).is_none() {
+            if shifts.later_number(row).is_none() {
                 shifts
                     .holds_words
                     .iter_mut()
@@ -75,7 +75,7 @@ impl Shifts {
         (amount > address + 1 && row.runs_on(address + 1, amount, self.delimiter)).then_some(other)
     }
 
-    /// The same, if there is a sign that it has, or if nothing shows that the words before the amount are in their place.
+    /// The same, if there is a sign that it has, or if nothing shows that a second text before the amount is in its place.
     fn other_amount<'a>(&self, row: &'a Record) -> Option<&'a str> {
         let Columns { address, amount, memo, .. } = self.columns;
         let (texts, next) = (address + 1, amount + 1);
@@ -97,8 +97,9 @@ impl Shifts {
                     is_fraction && memo == Some(next) && amount > texts + 1 && has_text(amount - 1)
                 }
             };
-        let last_words = (texts + 1..amount).rfind(|column| has_words(row.cell(*column)));
-        let is_in_doubt = last_words.is_some_and(|column| !self.holds_words[column]);
+        // A name that is cut leaves two texts, and pushes the last one into the next column.
+        let later_words = (texts..amount).filter(|column| has_words(row.cell(*column))).skip(1);
+        let is_in_doubt = later_words.last().is_some_and(|column| !self.holds_words[column]);
         (reads_on(row, texts, amount) || has_stranger || has_odd_number || is_in_doubt)
             .then_some(other)
     }
