@@ -379,12 +379,14 @@ impl StallList {
     }
 }
 
-/// The cells that `other` adds to `known` or takes off it. Each change of a group cuts the same addresses
-/// in another way, and that is no news.
+/// The cells that `other` adds to `known`, and a part of each that it takes off or narrows. Each change of a group cuts the
+/// same addresses in another way, and that is no news.
 fn disagreements<'a>(known: &'a Stalls, other: &'a Stalls) -> impl Iterator<Item = Cell> + 'a {
-    other.difference(known).filter(|cell| match known.lists(cell) {
-        true => !other.touches(*cell),
-        false => !cell.without(known.cells().iter().copied()).is_empty(),
+    let beyond = |cell: Cell, list: &Stalls| cell.without(list.cells().iter().copied()).pop();
+    other.difference(known).filter_map(move |cell| match known.lists(&cell) {
+        // A cell has one group, so one part will do to have it asked.
+        true => beyond(cell, other),
+        false => beyond(cell, known).map(|_| cell),
     })
 }
 

@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::{Error, Stalls};
+use thistle_handover::CellState;
 use thistle_liar::{Plot, Tactic};
 use thistle_money::OneTimeKey;
+use thistle_node::Status;
 use thistle_overlay::{Cell, Position};
 use thistle_protocol::stalls::{Message as Word, Report};
 use thistle_protocol::{Message, Reply, Request, SpendState};
@@ -288,6 +290,44 @@ fn a_cell_that_reopens_comes_off_every_list_while_others_stay() {
     world.run_for(Duration::from_secs(45));
     let has = |stalls: &Stalls, at| stalls.cells().iter().any(|it| it.contains(Position(at)));
     assert!(all_list(&world, |stalls| !has(stalls, 0) && has(stalls, u64::MAX / 3)));
+}
+
+/// Whether 5 members are sealed at `at`, and miss too few of the others to be stalled.
+fn is_working(world: &World, at: Position) -> bool {
+    let works = |status: &Status| {
+        let mut cells = status.cells.iter().filter(|it| it.state == CellState::Sealed);
+        cells.any(|it| {
+            it.name.parse::<Cell>().unwrap().contains(at)
+                && status.stalled.iter().all(|stall| stall.cell != it.name)
+        })
+    };
+    let group = world.roster().group(at);
+    let members = group.members().iter().filter_map(|seat| world.node(world.id_of(&seat.key)?));
+    members.filter(|node| works(&node.status())).count() >= 5
+}
+
+/// The evictions give one group several cells, which had lost different members.
+#[test]
+fn a_part_of_a_cell_that_reopens_comes_off_every_list_while_the_rest_stays() {
+    let mut world = World::found(Plan { seed: 4, nodes: 60, ..Plan::default() });
+    world.settle();
+    let groups = [0, 1, 2].map(|third| world.roster().nearest(Position(third * (u64::MAX / 3)), 7));
+    let seats = groups.iter().flat_map(|group| group.iter().step_by(2));
+    let lost = Vec::from_iter(seats.map(|seat| world.id_of(&seat.key).unwrap()));
+    lost.iter().for_each(|node| world.crash(*node));
+    world.run_for(KNOWN_WITHIN + Duration::from_secs(60));
+    let all = (0..512).map(|number| Position(number << 55));
+    let shut = Vec::from_iter(all.filter(|at| !is_working(&world, *at)));
+
+    world.restart(lost[0]);
+    world.run_for(Duration::from_secs(45));
+    let (open, dead): (Vec<_>, Vec<_>) = shut.into_iter().partition(|at| is_working(&world, *at));
+    let roster = world.roster();
+    let group = |at: &Position| roster.group(*at).id();
+    assert!(open.iter().any(|at| dead.iter().any(|it| group(it) == group(at))));
+    let has = |list: &Stalls, at: &Position| list.cells().iter().any(|it| it.contains(*at));
+    assert!(all_list(&world, |list| !open.iter().any(|at| has(list, at))), "it stays listed");
+    assert!(all_list(&world, |list| dead.iter().all(|at| has(list, at))));
 }
 
 /// A liar keeps the cell shut through the evictions of two others, so its new members have seen neither half.
