@@ -16,6 +16,8 @@ use crate::{
 
 /// The most rosters kept in order to know which groups were broken.
 const MAX_BROKEN_ROSTERS: usize = 16;
+/// Departures move a group out by far fewer members than so many groups have.
+const GROUPS_LOOKED_AT: usize = 4;
 
 impl State {
     /// Those that a fault broke, and then the present one too: an eviction can move a lost node up into a group.
@@ -38,7 +40,22 @@ impl State {
             machines.iter().all(|machine| *machine == machines[0])
                 && MachineShare::of(machines[0], roster.live()).can_be_spread(quorum, false)
         };
-        machines.len() > quorum.faults() && !is_own_fault()
+        let is_owed_to_faults = || {
+            let mut broken = self.broken_rosters.iter();
+            broken.any(|before| self.only_faulty_have_left(before, roster, position))
+        };
+        machines.len() > quorum.faults() && !is_own_fault() && is_owed_to_faults()
+    }
+
+    /// Whether no sound node has made room in the group at `position` since `before`. One that retires or
+    /// stands aside must not draw a third lost member in.
+    fn only_faulty_have_left(&self, before: &Roster, after: &Roster, position: Position) -> bool {
+        let distance = |seat: &Seat| seat.position.distance(position);
+        let reach = after.group(position).members().iter().map(distance).max();
+        let near = before.nearest(position, GROUPS_LOOKED_AT * before.quorum().size());
+        let has_left = |seat: &&Seat| !after.get(&seat.key).is_some_and(|it| it.stage.is_live());
+        let mut left = near.iter().filter(|it| Some(distance(it)) < reach).filter(has_left);
+        left.all(|seat| self.numbers.get(&seat.key).is_some_and(|it| self.is_faulty(*it)))
     }
 
     fn is_down_or_lying(&self, number: Number) -> bool {
