@@ -51,11 +51,33 @@ The five nodes with the most memory, 84 to 110 MiB in the second run, all kept t
 The list showed that an overloaded fleet seals slowly. In the first run's burst, cells were shut for 8 to 14 s with six members unsealed and none lost.
 
 `is_stalled` now counts the present roster too, as its description and `stalled_cells` did. An eviction can move a third destroyed node up into a group, and the lab called the waits there violations. That excuses more than before.
+A review found it too wide, so it holds only if all that have left the group since a fault broke the roster were faulty. A sound node that retires or stands aside must not draw a third in.
+
+## Three runs with violations
+
+Each lost a provider beside liars. None showed lost money.
+
+| Run | Whose fault | Evidence |
+|---|---|---|
+| 150 nodes: 18 balances | The product's. [A part of a cell had reopened, and stayed listed](bugs/half-reopened-cell-stays-listed.md) | Reproduced in virtual time, and fixed |
+| 160 nodes, all stages: 24 unreadable spends, 2 balances | A true stall, in [a stated limit](../docs/machines.md#limits) of the product's. The lab refuses that excuse on purpose | Below |
+| The first on real machines: 682 balances | Mostly the lab's order of steps, beside slow seals | Below |
+
+**The run of all stages.** The ten keys that it names, and the coin of the one wallet whose coins it gives, lie in `1010111xx0*`. That cell lost nodes 55, 115 and 155, which shared a machine.
+Founding the same seed again showed that its group had had only two of them, and node 134 of the machine that was lost first. The eviction of 134 drew 55 in. Its neighbours were unsealed at 104.2 s, and the provider was lost at 105.05 s, before 55 could stand aside.
+The lab excuses no stall that one machine causes, and I left that so. It is probably also why a repair was awaited until the limit.
+At the full size a machine has under 1 in 64 of the members and keeps to one of a group, so this needs two such accidents at once.
+I had guessed at a stall that began after the evictions, which was wrong.
+
+**The run on real machines.** Its limit began the checks 65 s after the loss, with 155,000 payments waiting. All ten balances that the report spells out are right once their frozen coins are added.
+Of the 100 wallets that it lists, 83 have a coin or its parent in a cell that had been shut for over 30 s and reopened during the checks. 14 have one where part of a merged cell stayed shut, which may be the bug above. For 3 the files show nothing.
+Those cells had at most 2 lost members at a time. In some, a third member was honest and stayed unsealed for 100 s under the overload. **Why it took so long is not traced,** and nor are that run's 14,229 violations of `progress`.
+
+So a wallet that has frozen coins now syncs once more, after the spends have been read back, and is judged by that. No excuse was added. A balance that is still wrong, but only by frozen coins, is counted in a note.
+Waiting until no cell changes would be stricter, but has no bound, and the nodes cost 26 core-hours a minute. The second sync has no test that fails without it, since no trace can reopen a cell during the checks.
 
 ## What stands in the way
 
-- Frozen coins and unreadable spends are judged by the cells that are stalled when the run hears of them or ends. A cell that reopens during the last checks makes false `balance` violations. The first run, which its limit ended early, had 682 of that rule. Of the 100 wallets that it lists, 48 had a coin or its parent in one such cell.
-- All stages were played twice with 25 sites on 3 cores, on 160 nodes of which a provider had a fifth. It froze a sixth of the cells, and both runs ended at their limit with a repair still being timed.
-  The first broke no rule. The second, of the final code, had 24 unreadable spends and 2 wrong balances, which I have not traced. Eight of its stalls had seven unsealed members to the end, and one of those began only after the evictions.
-  The lab knows only the groups that a fault or a survey found broken, so it may not have excused that one.
+- A cell that reopens after a wallet's second sync, or is still on its host's list then, still makes a `balance` violation. The note tells those from wrong amounts.
+- Both runs of all stages on one machine ended at their limit, with a repair still being timed. The first broke no other rule, and its wait is not traced.
 - The leader has not been tried beside 40,000 nodes that lose a fifth.

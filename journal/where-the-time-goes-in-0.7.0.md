@@ -52,7 +52,7 @@ So the machines mostly waited, and what had to change was the order of a wallet'
 Two runs on real processes showed those ways. Each lost a fifth of 70 or 150 nodes beside liars, so that 13 to 19% of the cells stalled. In the smaller, of 482 reports of a payment that was still waiting, 207 had a payer with two stalled homes,
 and 251 more one whose funds were frozen. The other 24 had funds and a log, and were not followed to their recipients.
 
-**A suspect that was cleared:** a reopened cell that stays listed beside others that are dead. In virtual time, on 70 nodes with liars and 150 without, no node's list and no client's held such a cell 10 s after it had reopened.
-So the larger run's 18 coins that were called frozen in reopened cells are **not explained.** That run was overloaded, and some last syncs were cut short.
+**A suspect that was wrongly cleared:** a reopened cell that stays listed beside others that are dead. In virtual time, on 70 nodes with liars and 150 without, no node's list and no client's held such a cell 10 s after it had reopened.
+But it [did stay listed where it shared a group with a dead one](bugs/half-reopened-cell-stays-listed.md), which explains the larger run's 18 coins that were called frozen.
 
 **A ban can prolong a stall.** In the smaller run a liar was evicted just after the loss, and a dead node moved up. The group then had three dead members, whose juries could not evict them without the liar. That is beyond the premise, and lasts until the ban ends.

@@ -115,6 +115,12 @@ pub fn is_in_aftermath(faults: &[Blow], payment: &Payment) -> bool {
     before.last().is_some_and(|fault| at_s - fault.at_s <= AFTERMATH.as_secs_f64())
 }
 
+/// Whether a balance is too low, and would be right with `frozen`.
+fn lacks_only(balance: &Event, frozen: u64) -> bool {
+    matches!(*balance, Event::Balance { spendable, least, most, .. }
+        if spendable < least && (least..=most).contains(&(spendable + frozen)))
+}
+
 /// Adds each payment's fate to the history, and the balances that have frozen coins. Returns some of
 /// those, the unexcused first.
 pub fn record_payments(game: &Game) -> Vec<Frozen> {
@@ -126,6 +132,8 @@ pub fn record_payments(game: &Game) -> Vec<Frozen> {
         wallet.is_excused = excuses.cover_frozen_coins(wallet.wallet);
         if let (Event::Balance { spendable, .. }, true) = (&mut event, wallet.is_excused) {
             *spendable += wallet.amount;
+        } else if lacks_only(&event, wallet.amount) {
+            game.note("a wrong balance lacks only frozen coins that have no excuse".to_owned());
         }
         frozen.push(wallet);
         game.fleet.record(event);
@@ -238,4 +246,17 @@ pub fn seconds(start: Time, at: Time) -> f64 {
 
 pub fn ratio(amount: f64, per: f64) -> Option<f64> {
     (per > 0.0).then(|| (amount / per * 10.0).round() / 10.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frozen_coins_explain_a_wrong_balance_only_if_they_make_it_right() {
+        let of = |spendable| Event::Balance { wallet: 0, spendable, pending: 0, least: 5, most: 6 };
+        let cases = [(2, 2), (2, 3), (2, 4), (2, 5), (5, 1)];
+        let found = cases.map(|(spendable, frozen)| lacks_only(&of(spendable), frozen));
+        assert_eq!(found, [false, true, true, false, false]);
+    }
 }
