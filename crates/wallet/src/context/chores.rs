@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_channel::oneshot;
+use futures_util::FutureExt;
 use futures_util::future::join;
 use thistle_books::WalletError;
 use thistle_books::log::Chore;
@@ -18,7 +20,7 @@ use thistle_log::{Appending, Error, Haste};
 use thistle_protocol::Time;
 
 use super::above::Notice;
-use super::{Context, Result};
+use super::{Context, Result, unless};
 
 /// A head costs as much however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
@@ -45,6 +47,14 @@ struct Batch {
     _haste: Option<Haste>,
 }
 
+/// When the unsent chores go. Its timer ends when it is dropped.
+struct Due {
+    time: Time,
+    /// Upkeep then waits for leisure too, which may take minutes.
+    rank: Rank,
+    _timer: oneshot::Sender<()>,
+}
+
 #[derive(Default)]
 pub(crate) struct Chores {
     /// This run has given the log the chores before this one.
@@ -60,7 +70,7 @@ pub(crate) struct Chores {
     clearings: Cell<u64>,
     /// Each caller that waits for chores has a clone.
     waiters: Rc<()>,
-    due_at: Cell<Option<Time>>,
+    due: RefCell<Option<Due>>,
     closes_without_warning: Cell<bool>,
     /// Notified when a batch is logged, and when its notes are cleared.
     signal: Notify,
@@ -119,7 +129,7 @@ impl Context {
     pub fn archive_soon(&self) {
         if self.unsent_chores().count() as u64 >= BATCH_CHORES {
             self.archive_within(Duration::ZERO);
-        } else if self.is_online() && self.chores.due_at.get().is_none() {
+        } else if self.is_online() && self.chores.due.borrow().is_none() {
             let early = Duration::from_millis(self.client().random_u64() % BATCH_SPREAD_MS);
             self.archive_within(BATCH_WAIT - early);
         }
@@ -143,23 +153,31 @@ impl Context {
 
     /// Leaves the chores that only waited for company to the next record.
     pub fn put_off_archive(&self) {
-        let soon = self.now() + ENDED_WITHIN;
-        self.chores.due_at.update(|due| due.filter(|due| *due <= soon));
+        self.chores.due.borrow_mut().take_if(|due| due.rank == Rank::Upkeep);
     }
 
     fn archive_within(&self, wait: Duration) {
-        let (due_at, time) = (&self.chores.due_at, self.now() + wait);
-        if self.unsent_chores().is_empty() || due_at.get().is_some_and(|due| due <= time) {
+        let time = self.now() + wait;
+        let rank = if wait > ENDED_WITHIN { Rank::Upkeep } else { Rank::Awaited };
+        let is_sooner = |due: &Due| due.rank == Rank::Awaited && due.time <= time;
+        let due = &self.chores.due;
+        if self.unsent_chores().is_empty() || due.borrow().as_ref().is_some_and(is_sooner) {
             return;
         }
-        due_at.set(Some(time));
+        let (timer, mut dropped) = oneshot::channel();
+        due.replace(Some(Due { time, rank, _timer: timer }));
         self.spawn(async move |this| {
-            this.client().sleep_until(time).await;
-            if wait > ENDED_WITHIN {
-                this.client().await_leisure().await;
+            let wait = async {
+                this.client().sleep_until(time).await;
+                if rank == Rank::Upkeep {
+                    this.client().await_leisure().await;
+                }
+            };
+            if unless((&mut dropped).map(drop), wait).await.is_none() {
+                return Ok(());
             }
             this.await_import().await?;
-            if this.chores.due_at.get() == Some(time) {
+            if dropped.try_recv().is_ok() {
                 // A command exits after them.
                 this.send_batches(!this.is_online())?;
             }
@@ -177,7 +195,7 @@ impl Context {
     }
 
     fn send_batches(&self, are_last: bool) -> Result<()> {
-        self.chores.due_at.set(None);
+        self.chores.due.take();
         let Range { start, end } = self.unsent_chores();
         let mut firsts = (start..end).step_by(MAX_BATCH_CHORES as usize);
         firsts.try_for_each(|first| {

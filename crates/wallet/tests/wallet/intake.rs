@@ -164,3 +164,49 @@ fn a_running_wallet_with_many_coins_finds_all_that_the_first_stall_freezes() {
     assert!(balance.complete && balance.frozen.0 >= frozen && frozen > 0, "{balance:?}");
     assert_eq!(balance.spendable.0 + balance.frozen.0, 700);
 }
+
+#[test]
+fn a_new_invoice_does_not_wait_for_leisure_with_the_chores_before_it() {
+    let (mut town, payer, shop) = served_shop();
+    let client = town.world.client(shop.id);
+    let _backlog = client.backlog();
+    // Other upkeep, for over four minutes.
+    for _ in 0..1000 {
+        let client = client.clone();
+        drop(town.world.spawn(shop.id, async move { client.await_leisure().await }));
+    }
+    shower(&mut town, &payer, &shop, 1, 1);
+    town.world.run_for(65 * SECOND);
+    assert!(!shop.wallet.is_logged(&shop.history()[0].key).unwrap());
+    let start = town.world.now();
+    town.attach(&shop, "invoice:next", 1);
+    assert!(town.world.now() - start < 2 * SECOND, "{:?}", town.world.now() - start);
+}
+
+#[test]
+fn chores_that_were_hurried_hold_up_no_later_upkeep() {
+    let (mut town, payer, shop) = served_shop();
+    let client = town.world.client(shop.id);
+    let (_backlog, start) = (client.backlog(), town.world.now());
+    let (wallet, own) = (shop.wallet.clone(), client.clone());
+    drop(town.world.spawn(shop.id, async move {
+        for _ in 0..3000 {
+            wallet.hurry_archive();
+            own.sleep(SECOND / 100).await;
+        }
+    }));
+    let sale = Payment { id: None, recipients: vec![recipient(shop.wallet.address(), 1, "")] };
+    let (wallet, own) = (payer.wallet.clone(), town.world.client(payer.id));
+    for number in 0..180 {
+        let (wallet, own, sale) = (wallet.clone(), own.clone(), sale.clone());
+        drop(town.world.spawn(payer.id, async move {
+            own.sleep(SECOND / 20 * number).await;
+            wallet.send(sale).await.unwrap();
+        }));
+    }
+    town.wait_for(&shop, 180);
+    town.world.run_for((start + 62 * SECOND) - town.world.now());
+    let start = town.world.now();
+    town.world.block_on(shop.id, async move { client.await_leisure().await });
+    assert!(town.world.now() - start < SECOND, "{:?}", town.world.now() - start);
+}
