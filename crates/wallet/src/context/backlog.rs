@@ -85,6 +85,16 @@ impl Context {
         append()
     }
 
+    /// Takes an intent out of the backlog, behind the income of its coins.
+    pub fn bring_intent<'a>(
+        &self,
+        intent: &Appending,
+        coins: impl Iterator<Item = &'a OneTimeKey>,
+    ) {
+        coins.for_each(|key| self.bring_coin(key));
+        self.log.bring_forward(intent);
+    }
+
     fn bring_coin(&self, key: &OneTimeKey) {
         match self.backlog.incomes.borrow().get(key) {
             Some((_, Some(sale))) => self.bring_sales(sale),

@@ -21,6 +21,15 @@ impl Dispatcher {
     pub(super) fn gather(&self, units: u64) -> Result<()> {
         let largest = self.usable_coins(End::Largest, 0, MAX_INPUTS)?;
         let (missing, expected) = (covering(&largest, units).1, self.expected_change().1);
+        let merging = self
+            .pool
+            .borrow()
+            .merge_proposals()
+            .map(|it| it.built.plan.change_units())
+            .fold(0, u64::saturating_add);
+        if missing > expected.saturating_sub(merging) {
+            self.hurry_merges();
+        }
         if missing <= expected || self.pool.borrow().merges > 0 || largest.len() < MAX_INPUTS {
             return Ok(());
         }
@@ -35,10 +44,18 @@ impl Dispatcher {
 
     /// Makes one coin of the largest, unless a merge is running.
     pub(super) fn merge_largest(&self) -> Result<()> {
+        self.hurry_merges();
         if self.pool.borrow().merges == 0 {
             self.merge(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?, Rank::Awaited);
         }
         Ok(())
+    }
+
+    /// A payment has come to wait for the merges that began as upkeep.
+    fn hurry_merges(&self) {
+        for merge in self.pool.borrow().merge_proposals() {
+            self.bring_intent(&merge.appending, merge.built.plan.inputs.iter().map(|it| &it.key));
+        }
     }
 
     /// Turns the coins, which are largest first, into one.

@@ -63,6 +63,10 @@ impl Pool {
         self.proposals.values()
     }
 
+    pub fn merge_proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.proposals().filter(|it| it.built.plan.orders.is_empty())
+    }
+
     pub fn is_proposed(&self, transaction: &TxId) -> bool {
         self.proposals.contains_key(transaction)
     }

@@ -16,6 +16,10 @@ const INVOICE: &str = "invoice:last";
 
 /// A shop on a narrow link has credited many small sales, and then 1,000 and 2,000 for one invoice. Its log lacks most.
 fn shop_with_a_backlog() -> (Town, Holder, Holder) {
+    shop_with_a_backlog_for(Duration::ZERO)
+}
+
+fn shop_with_a_backlog_for(age: Duration) -> (Town, Holder, Holder) {
     let mut town = Town::new(1, 7, &[(2, 1_000_000)]);
     let (shop, customer) = (town.create(1), town.create(2));
     town.serve(&shop);
@@ -36,6 +40,7 @@ fn shop_with_a_backlog() -> (Town, Holder, Holder) {
         town.send(&customer, Payment { id: None, recipients }).unwrap();
         assert!(town.world.run_until(PATIENCE, |_| shop.wallet.last_sequence() >= count as u64));
     }
+    town.world.run_for(age);
     town.world.narrow(&[shop.id], Width { kbit_per_s: 8000, queue: SECOND });
     town.world.lift(no_pages);
     (town, shop, customer)
@@ -68,6 +73,17 @@ fn a_payment_passes_all_income_but_its_coin_and_the_earlier_sales_of_that_invoic
     town.crash(&shop);
     let balance = town.restore(1).balance();
     assert_eq!((balance.spendable.0, balance.pending.0), (SALES as u64 + 1500, 0));
+}
+
+#[test]
+fn a_payment_that_needs_a_merge_does_not_wait_for_all_income() {
+    // By then it has proposed merges as upkeep.
+    let (mut town, shop, customer) = shop_with_a_backlog_for(8 * SECOND);
+    town.send(&shop, plain(&customer, 3050)).unwrap();
+    assert!(has_backlog(&shop), "it waited for all income");
+    town.crash(&shop);
+    let balance = town.restore(1).balance();
+    assert_eq!(balance.spendable.0 + balance.pending.0, SALES as u64 - 50);
 }
 
 #[test]
