@@ -6,6 +6,8 @@
 
 **Cause.** Not traced in this build. Probably each wallet's logging, which the rush put off, then fills the line. The gateway gives all connections equal turns, and a payment needs several.
 
+It is not [the hurry that waited for leisure](quiet-minute-stops-invoices.md). With that fixed, one run at 80 still failed.
+
 An earlier build, which passed on every push, did not recover at 100 a second. Its line passed two minutes, so requests timed out in it. Watches lapsed too, and each new one brought its notes again. Nothing yet bounds the line's length.
 
 **Left to try.** Let a mark carry its batch's rank, and give upkeep an eighth of the gateway, as [on a host's link](../marks-at-a-gateway.md). The log would have to rank its requests first. Drop what has waited for longer than a wallet does.
