@@ -51,3 +51,13 @@ It ran the tests marked †, and judged the others by reading. Its own changes, 
 | Mutants | Patterns follow the code. `log-plain-entry-uncounted` names another test | As strict. None was deleted |
 | The mutants `id-taken-twice` and `stop-passed-over`, after this review | A test of the fold catches them. The simulator's rival copies no longer do, in 8 seeds, nor the first in 56 more | Was weaker, by a later review (a model), and is mended. [The gate](one-gate.md) withdraws a void intent, so either mutant alone leaves the simulator's fingerprint unchanged. With the gate's check out too, 8 of 8 seeds fail: those are the mutants `id-pays-twice` and `stopped-id-pays`. The test of the fold had only trips and closes. `an_intent_is_void_after_another_of_its_id_or_a_stop_of_its_life` has bare intents and refusals |
 | `docs/promises.md` | Three exceptions to a burn are gone. It now names nodes with no room, and non-members | Stronger on the whole. Those two are new in the text |
+
+## With the work at the limits
+
+| Test | Change | Verdict |
+|---|---|---|
+| The hunt for `forget-lone` | Under its junk, a quarter or more of the seeds leave the cell unsealed, on 0.7.0 too. That was called `false_reading`, and so could pass for a catch. It now fails as `unavailable`. A hunt passes over a seed that fails without the mutant in a way that the mutant does not name | A catch needs a false answer, on a seed that passes without the mutant. Such other failures no longer stop the run |
+| `log-no-time-to-start` | Takes out both rules that now leave a winner its time | As strict |
+| `meanwhile_none_waits_10_s_in_20_long_runs` | Removed. Its 20 worlds are among the 100 of a test that no longer fails | Stricter, by its author |
+| The lab's cheat | Goes on under a partition until an honest member has answered | Narrower, and just what is promised, by a non-author |
+| The payday at a gateway | Must pass. Its wallets send marks, as the product's do | Stricter, by a non-author. It no longer covers wallets of 0.7.0, and still runs only on request |

@@ -177,16 +177,21 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
     let mut arguments = Vec::from(["--standbys", "0"].map(str::to_owned));
     arguments.extend(mutant.hunt.clone());
     arguments.extend(["--until".to_owned(), mutant.caught_by.join(",")]);
-    let mut failures = hunt(&mutant.name, &arguments)?.into_iter();
-    let Some(failure) = failures.find(|failure| mutant.caught_by.contains(&failure.check)) else {
-        return Ok(None);
-    };
-    let seed = failure.seed.context("the simulator named no seed")?;
-    arguments.extend(["--seeds".to_owned(), format!("{seed}..{}", seed + 1)]);
-    ensure!(
-        hunt("", &arguments)?.is_empty(),
-        "seed {seed} fails without mutant {} too: fix that first",
-        mutant.name
-    );
-    Ok(Some(failure))
+    let is_expected = |failure: &Failure| mutant.caught_by.contains(&failure.check);
+    let end = mutant.hunt.iter().find_map(|it| Some(it.split_once("..")?.1));
+    while let Some(failure) = hunt(&mutant.name, &arguments)?.into_iter().find(is_expected) {
+        let seed = failure.seed.context("the simulator named no seed")?;
+        arguments.extend(["--seeds".to_owned(), format!("{seed}..{}", seed + 1)]);
+        let control = hunt("", &arguments)?;
+        if control.is_empty() {
+            return Ok(Some(failure));
+        }
+        // Only a seed that fails in another way shows nothing, and is passed over.
+        let end = end.filter(|_| !control.iter().any(is_expected));
+        let advice =
+            || format!("seed {seed} fails without mutant {} too: fix that first", mutant.name);
+        arguments
+            .extend(["--seeds".to_owned(), format!("{}..{}", seed + 1, end.with_context(advice)?)]);
+    }
+    Ok(None)
 }

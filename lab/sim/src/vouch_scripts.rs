@@ -136,6 +136,9 @@ impl Trial {
     /// No majority has the mark at `key`, and none denies it. Both kinds of read must say so.
     pub fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
         let readings = self.read_both_ways(key)?;
+        let is_unanswered =
+            matches!(readings, Some((Err(Error::Unavailable), Err(Error::Unavailable))));
+        require!("unavailable", !is_unanswered, "an undecided spend cannot be read");
         let is_open =
             matches!(readings, Some((Ok(Reading::Undecided(_)), Err(Error::Unavailable))));
         require!("false_reading", is_open, "an undecided spend reads as {readings:?}");
