@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use thistle_client::Client;
-use thistle_program::files::{self, NETWORK_FILE, Readers, nobody_answers, read_network};
+use thistle_program::files::{self, Readers, nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 
@@ -17,6 +17,8 @@ use crate::{Fault, Progress, Round};
 /// More are dropped. Each round has all faults so far, so the next one that is shown names theirs.
 const MOST_UNSHOWN: usize = 64;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A network file, by a name that no published one in that folder has.
+const OWN_FILE: &str = "renewed-seeds.toml";
 /// How often it looks whether its seeds still do.
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -39,7 +41,7 @@ pub fn follow(args: &Args, mut on_round: impl FnMut(&Round)) -> anyhow::Result<(
         }
     });
     thread::Builder::new().spawn(move || print(&news, format))?;
-    let own_file = args.cache().join(NETWORK_FILE);
+    let own_file = args.cache().join(OWN_FILE);
     drop(client.spawn(keep_seeds(client.clone(), args.network.clone(), own_file)));
     let show = |round: &Round| {
         on_round(round);
