@@ -114,7 +114,9 @@ fn a_following_audit_that_restarts_has_kept_new_seeds() {
     folder.write("launch/own.toml", &with_moved_seeds(&folder.read(NETWORK), 3));
     let follow = || folder.start("audit --network launch/own.toml --follow", "audit.log");
     let mut audit = follow();
-    wait_until("it has new seeds", || folder.path("launch/audit-cache/renewed-seeds.toml").exists());
+    wait_until("it has new seeds", || {
+        folder.path("launch/audit-cache/renewed-seeds.toml").exists()
+    });
     audit.kill();
     folder.write("launch/own.toml", &with_moved_seeds(&folder.read(NETWORK), 7));
     follow().wait_for_line("Sound");
