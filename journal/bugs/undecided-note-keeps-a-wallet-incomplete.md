@@ -35,6 +35,8 @@ Those are three. The trace shows the two evictions in that order, and not the ma
 **Seed 48 failed at 6bf4529a.** It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
 Then two members lost their disks within a second, while the storm dropped the answers that the next ruling needed. The liar then fell silent, so the other members abstain to the end. A reviewer (a model) confirmed that from the trace; the rule is that of 0.6.0.
 
+It passed for a while, and fails again since the work at the limits, with the same wallet, amounts and report, and not without the event `wipe`. Its trace was not read again. `.ci/run` expects exactly that failure.
+
 **A fix that is unsafe.** Every member had seen the key burnt before that view began. So perhaps no mark could be made in it, and the earlier ruling could stand?
 No: a burn stops only first-hand marks. `Grant::seconded` passes a mark on `f+1` words despite it, and must, since that is how a saved spend outlives its markers.
 Let the one speaker be an honest lone marker, and two deniers the liars. The ruling is right. In the next view the liars give their words to just two members, which mark the settle. Those five acknowledge it, so it is saved.
