@@ -50,8 +50,8 @@ Nodes tell the lab where they are sealed, and the lab lists the cells with fewer
 The five nodes with the most memory, 84 to 110 MiB in the second run, all kept the top shop's inbox.
 The list showed that an overloaded fleet seals slowly. In the first run's burst, cells were shut for 8 to 14 s with six members unsealed and none lost.
 
-`is_stalled` now counts the present roster too, as its description and `stalled_cells` did. An eviction can move a third destroyed node up into a group, and the lab called the waits there violations. That excuses more than before.
-A review found it too wide, so it holds only if all that have left the group since a fault broke the roster were faulty. A sound node that retires or stands aside must not draw a third in.
+An eviction can move a third destroyed node up into a group, and the lab calls the waits there violations. We had `is_stalled` count the present roster too, and then only where all that had left the group were faulty.
+Two reviews found that a new excuse, so **it was taken out again.** Such violations must be read against `stalls.jsonl.zst`.
 
 ## Three runs with violations
 
@@ -73,12 +73,12 @@ I had guessed at a stall that began after the evictions, which was wrong.
 Of the 100 wallets that it lists, 83 have a coin or its parent in a cell that had been shut for over 30 s and reopened during the checks. 14 have one where part of a merged cell stayed shut, which may be the bug above. For 3 the files show nothing.
 Those cells had at most 2 lost members at a time. In some, a third member was honest and stayed unsealed for 100 s under the overload. **Why it took so long is not traced,** and nor are that run's 14,229 violations of `progress`.
 
-So a wallet that has frozen coins now syncs once more, after the spends have been read back, and is judged by that. No excuse was added. A balance that is still wrong, but only by frozen coins, is counted in a note.
-Waiting until no cell changes would be stricter, but has no bound, and the nodes cost 26 core-hours a minute. The second sync has no test that fails without it, since no trace can reopen a cell during the checks.
-With both changes, the trace of the 150 nodes was played once more. It broke no rule, and all 467 wallets with frozen coins were excused. That run was less overloaded than the first.
+A balance that is wrong only by frozen coins is now counted in a note, and is still a violation. We also had such a wallet sync once more at the end, and be judged by that.
+A review found that easier, since nothing required that its cell had reopened, so **it was taken out again.**
+With the fix, that second sync and the wider excuse, the trace of the 150 nodes was played once more. It broke no rule, and all 467 wallets with frozen coins were excused. That run was less overloaded than the first.
 
 ## What stands in the way
 
-- A cell that reopens after a wallet's second sync, or is still on its host's list then, still makes a `balance` violation. The note tells those from wrong amounts.
+- A cell that reopens after a wallet's last sync, or is still on its host's list then, makes a `balance` violation. The note tells those from wrong amounts.
 - Both runs of all stages on one machine ended at their limit, with a repair still being timed. The first broke no other rule, and its wait is not traced.
 - The leader has not been tried beside 40,000 nodes that lose a fifth.

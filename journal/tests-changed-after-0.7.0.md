@@ -56,8 +56,10 @@ It ran the tests marked †, and judged the others by reading. Its own changes, 
 
 | Test | Change | Verdict |
 |---|---|---|
-| The hunt for `forget-lone` | Under its junk, a quarter or more of the seeds leave the cell unsealed, on 0.7.0 too. That was called `false_reading`, and so could pass for a catch. It now fails as `unavailable`. A hunt passes over a seed that fails without the mutant in a way that the mutant does not name | A catch needs a false answer, on a seed that passes without the mutant. Such other failures no longer stop the run |
+| The hunt for `forget-lone` | Under its junk, a quarter or more of the seeds leave the cell unsealed, on 0.7.0 too. That was called `false_reading`, and so could pass for a catch. It now fails as `unavailable`. A hunt passes over a seed that is only `unavailable` without the mutant, and says so | Catches are stricter, by a non-author. **EASIER:** such a seed no longer stops the run. The first version passed over any other failure too, and was narrowed as the reviewer asked |
 | `log-no-time-to-start` | Takes out both rules that now leave a winner its time | As strict |
-| `meanwhile_none_waits_10_s_in_20_long_runs` | Removed. Its 20 worlds are among the 100 of a test that no longer fails | Stricter, by its author |
+| `meanwhile_none_waits_10_s_in_20_long_runs` | Removed. Its 20 worlds are among the 100 of a test that no longer fails | Stricter, by a non-author |
 | The lab's cheat | Goes on under a partition until an honest member has answered | Narrower, and just what is promised, by a non-author |
 | The payday at a gateway | Must pass. Its wallets send marks, as the product's do | Stricter, by a non-author. It no longer covers wallets of 0.7.0, and still runs only on request |
+| The lab's second sync of frozen wallets, and its excuse for the present roster | [Built, and taken out again](a-lab-for-the-full-size.md) | Easier, by a non-author |
+| Seed 48 of the simulator | [Expected to fail](bugs/undecided-note-keeps-a-wallet-incomplete.md), with its exact report | The oracle is unchanged |

@@ -16,15 +16,8 @@ use crate::{
 
 /// The most rosters kept in order to know which groups were broken.
 const MAX_BROKEN_ROSTERS: usize = 16;
-/// Departures move a group out by far fewer members than so many groups have.
-const GROUPS_LOOKED_AT: usize = 4;
 
 impl State {
-    /// Those that a fault broke, and then the present one too: an eviction can move a lost node up into a group.
-    fn rosters_at_risk(&self) -> impl Iterator<Item = &Arc<Roster>> {
-        self.broken_rosters.iter().chain(self.broken_rosters.first().map(|_| &self.roster))
-    }
-
     fn is_stalled(&self, roster: &Roster, position: Position) -> bool {
         let is_down = |number: &Number| match self.condition(*number) {
             Condition::Gone | Condition::Killed | Condition::Paused => self.is_faulty(*number),
@@ -40,22 +33,7 @@ impl State {
             machines.iter().all(|machine| *machine == machines[0])
                 && MachineShare::of(machines[0], roster.live()).can_be_spread(quorum, false)
         };
-        let is_owed_to_faults = || {
-            let mut broken = self.broken_rosters.iter();
-            broken.any(|before| self.only_faulty_have_left(before, roster, position))
-        };
-        machines.len() > quorum.faults() && !is_own_fault() && is_owed_to_faults()
-    }
-
-    /// Whether no sound node has made room in the group at `position` since `before`. One that retires or
-    /// stands aside must not draw a third lost member in.
-    fn only_faulty_have_left(&self, before: &Roster, after: &Roster, position: Position) -> bool {
-        let distance = |seat: &Seat| seat.position.distance(position);
-        let reach = after.group(position).members().iter().map(distance).max();
-        let near = before.nearest(position, GROUPS_LOOKED_AT * before.quorum().size());
-        let has_left = |seat: &&Seat| !after.get(&seat.key).is_some_and(|it| it.stage.is_live());
-        let mut left = near.iter().filter(|it| Some(distance(it)) < reach).filter(has_left);
-        left.all(|seat| self.numbers.get(&seat.key).is_some_and(|it| self.is_faulty(*it)))
+        machines.len() > quorum.faults() && !is_own_fault()
     }
 
     fn is_down_or_lying(&self, number: Number) -> bool {
@@ -84,7 +62,7 @@ impl State {
         let mut stalled =
             Vec::from_iter(self.surveyed_breaches.all().iter().map(|(cell, _)| *cell));
         stalled.retain(|cell| self.is_held_by_liars(cell.first()));
-        for roster in self.rosters_at_risk() {
+        for roster in self.broken_rosters.iter().chain([&self.roster]) {
             let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
             let all = cells(&positions, roster.quorum().size(), Cell::ALL).into_iter();
             stalled.extend(all.map(|it| it.0).filter(|it| self.is_stalled(roster, it.first())));
@@ -129,7 +107,7 @@ impl Fleet {
     /// down. No progress is promised there until they return, even once others have taken their places.
     pub fn is_stalled(&self, position: Position) -> bool {
         let state = self.state();
-        state.rosters_at_risk().any(|roster| state.is_stalled(roster, position))
+        state.broken_rosters.iter().any(|roster| state.is_stalled(roster, position))
             || state.is_held_by_liars(position)
     }
 
@@ -141,14 +119,14 @@ impl Fleet {
     /// Whether it holds somewhere in `region`.
     pub fn has_stalled_groups_in(&self, region: Cell) -> bool {
         let state = self.state();
-        state.rosters_at_risk().any(|roster| {
+        state.broken_rosters.iter().any(|roster| {
             let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
             let cells = cells(&positions, roster.quorum().size(), region);
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
     }
 
-    /// The cells in which it holds.
+    /// The cells in which it holds, and those of the present roster that have lost as many.
     pub fn stalled_cells(&self) -> Vec<Cell> {
         self.state().stalled_cells()
     }

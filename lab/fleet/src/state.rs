@@ -470,24 +470,6 @@ mod tests {
     }
 
     #[test]
-    fn a_third_lost_member_is_an_excuse_only_if_an_eviction_drew_it_in() {
-        for is_evicted in [false, true] {
-            let (mut state, at) = (with_liars(Vec::new()), Position(0));
-            state.members.iter_mut().for_each(|it| it.set(Condition::Lying, false));
-            let near = state.roster.nearest(at, 8);
-            for rank in [0, 1, 7] {
-                state.members[state.numbers[&near[rank].key]].set(Condition::Gone, true);
-            }
-            state.members[state.numbers[&near[2].key]].set(Condition::Lying, is_evicted);
-            state.broken_rosters.push(Arc::clone(&state.roster));
-            let is_listed = |state: &State| state.stalled_cells().iter().any(|it| it.contains(at));
-            assert!(!is_listed(&state));
-            state.merge(Seat { stage: near[2].stage.left(), ..near[2] }, 0);
-            assert_eq!(is_listed(&state), is_evicted);
-        }
-    }
-
-    #[test]
     fn a_liar_keeps_its_place_in_the_count_while_it_is_evicted() {
         let mut state = with_liars(Vec::new());
         let captured = captured_after_loss(&state);

@@ -186,12 +186,14 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
         if control.is_empty() {
             return Ok(Some(failure));
         }
-        // Only a seed that fails in another way shows nothing, and is passed over.
-        let end = end.filter(|_| !control.iter().any(is_expected));
+        // A seed that gives no answer without the mutant shows nothing about a wrong one.
+        let is_silent = |it: &Failure| it.check == "unavailable" && !is_expected(it);
+        let end = end.filter(|_| control.iter().all(is_silent));
         let advice =
             || format!("seed {seed} fails without mutant {} too: fix that first", mutant.name);
         arguments
             .extend(["--seeds".to_owned(), format!("{}..{}", seed + 1, end.with_context(advice)?)]);
+        eprintln!("passed over seed {seed} for {}: unavailable without it", mutant.name);
     }
     Ok(None)
 }

@@ -267,14 +267,12 @@ impl Player {
                 Cue::Intermission => *self.saved_late.keys() = Some(Vec::new()),
                 Cue::ReadBack(keys) => self.saved_late.keys().get_or_insert_default().extend(keys),
                 Cue::Finish { limit, budget } => {
-                    let checks = || Checks::begin(limit, budget);
-                    let (wallets_synced, frozen) = self.check_balances(&checks()).await;
-                    let saved = self.saved_late.keys().take().unwrap_or_default();
-                    let spends_reread = self.read_back(saved, &checks()).await;
-                    self.check_again(frozen, &checks()).await;
+                    let wallets_synced = self.check_balances(&Checks::begin(limit, budget)).await;
                     let cells =
                         self.client.stalls().cells().iter().map(ToString::to_string).collect();
                     let listed = (self.number, cells);
+                    let saved = self.saved_late.keys().take().unwrap_or_default();
+                    let spends_reread = self.read_back(saved, &Checks::begin(limit, budget)).await;
                     self.tell(Tidings::Checked { listed, wallets_synced, spends_reread });
                     return Ok(ControlFlow::Break(()));
                 }
@@ -444,62 +442,38 @@ impl Player {
             .with_context(|| format!("wallet {number} could not pay itself"))
     }
 
-    /// Each wallet checks its coins against the network, and tells its balance. Those that then have frozen
-    /// coins tell nothing yet, and are returned beside the number that have synced.
-    async fn check_balances(&self, checks: &Checks) -> (usize, Vec<(u32, Rc<Holder>)>) {
-        let frozen = RefCell::new(Vec::new());
+    /// Each wallet checks its coins against the network, and tells its balance.
+    async fn check_balances(&self, checks: &Checks) -> usize {
         let check = async |(number, holder): (u32, Rc<Holder>)| {
-            let has_synced = self.sync_last(&holder.wallet, checks).await;
-            if has_synced == Some(true) && holder.wallet.balance().frozen != Amount::ZERO {
-                frozen.borrow_mut().push((number, holder));
-            } else {
-                self.tell_balance(number, &holder.wallet, has_synced);
+            let wallet = &holder.wallet;
+            let has_begun = Cell::new(false);
+            let settle = async {
+                has_begun.set(true);
+                wallet.go_offline();
+                while wallet.sync().await.is_err() || wallet.balance().pending != Amount::ZERO {
+                    self.client.sleep(SYNC_PAUSE).await;
+                }
+            };
+            let has_failed = checks.fails(&self.client, settle).await;
+            if has_failed {
+                self.tell(Tidings::Remark("a wallet could not finish its last sync".to_owned()));
             }
+            let balance = wallet.balance();
+            // One that had no time to sync still goes by an old list of stalled cells.
+            let frozen = if has_begun.get() { balance.frozen.0 } else { 0 };
+            let coins = if frozen > 0 { wallet.coins().unwrap_or_default() } else { Vec::new() };
+            self.tell(Tidings::Balance {
+                coins: coins.iter().take(FROZEN_COINS_TOLD).map(|coin| coin.key).collect(),
+                wallet: number,
+                spendable: balance.spendable.0 + balance.frozen.0 - frozen,
+                pending: balance.pending.0,
+                frozen,
+                has_synced: has_begun.get() && !has_failed,
+            });
+            wallet.close();
         };
         stream::iter(self.wallets.take()).for_each_concurrent(CHECKS_IN_FLIGHT, check).await;
-        (checks.done.get(), frozen.take())
-    }
-
-    /// Frozen coins are judged by the cells that are stalled in the end, and some may have reopened by now.
-    async fn check_again(&self, frozen: Vec<(u32, Rc<Holder>)>, checks: &Checks) {
-        let check = async |(number, holder): (u32, Rc<Holder>)| {
-            let has_synced = self.sync_last(&holder.wallet, checks).await;
-            self.tell_balance(number, &holder.wallet, has_synced.or(Some(true)));
-        };
-        stream::iter(frozen).for_each_concurrent(CHECKS_IN_FLIGHT, check).await;
-    }
-
-    /// Whether the wallet has synced, and has nothing pending. `None` if there was no time to begin.
-    async fn sync_last(&self, wallet: &Wallet, checks: &Checks) -> Option<bool> {
-        let has_begun = Cell::new(false);
-        let settle = async {
-            has_begun.set(true);
-            wallet.go_offline();
-            while wallet.sync().await.is_err() || wallet.balance().pending != Amount::ZERO {
-                self.client.sleep(SYNC_PAUSE).await;
-            }
-        };
-        let has_failed = checks.fails(&self.client, settle).await;
-        if has_failed {
-            self.tell(Tidings::Remark("a wallet could not finish its last sync".to_owned()));
-        }
-        has_begun.get().then_some(!has_failed)
-    }
-
-    fn tell_balance(&self, number: u32, wallet: &Wallet, has_synced: Option<bool>) {
-        let balance = wallet.balance();
-        // One that had no time to sync still goes by an old list of stalled cells.
-        let frozen = if has_synced.is_some() { balance.frozen.0 } else { 0 };
-        let coins = if frozen > 0 { wallet.coins().unwrap_or_default() } else { Vec::new() };
-        self.tell(Tidings::Balance {
-            coins: coins.iter().take(FROZEN_COINS_TOLD).map(|coin| coin.key).collect(),
-            wallet: number,
-            spendable: balance.spendable.0 + balance.frozen.0 - frozen,
-            pending: balance.pending.0,
-            frozen,
-            has_synced: has_synced == Some(true),
-        });
-        wallet.close();
+        checks.done.get()
     }
 
     /// Reads saved spends, so that the history shows any that was lost.
