@@ -24,6 +24,8 @@ const LIST_SOURCES: u64 = 8;
 const LIST_PATIENCE: Duration = Duration::from_secs(3);
 /// A cell that has just reopened gets so many pauses to come off that list.
 const LIST_TRIES: u32 = 5;
+/// They begin anew so often, since a client holds its list for a while after each change.
+const LIST_CHANGES: u32 = 3;
 const LIST_PAUSE: Duration = Duration::from_secs(1);
 
 /// What all members have said.
@@ -77,10 +79,16 @@ impl Health {
         });
         join(taken, learn_stalls(client)).await;
         let is_listed = |part: &Part| client.stalls().touches(part.cell);
-        for _ in 0..LIST_TRIES {
-            let all_work = census.parts.iter().all(|part| census.works(part));
-            if all_work && census.parts.iter().any(is_listed) {
-                join(client.sleep(LIST_PAUSE), learn_stalls(client)).await;
+        let all_work = census.parts.iter().all(|part| census.works(part));
+        for _ in 0..LIST_CHANGES {
+            let before = client.stalls();
+            for _ in 0..LIST_TRIES {
+                if all_work && client.stalls() == before && census.parts.iter().any(is_listed) {
+                    join(client.sleep(LIST_PAUSE), learn_stalls(client)).await;
+                }
+            }
+            if client.stalls() == before {
+                break;
             }
         }
         let (roster, mut levels) = (&census.roster, BTreeMap::new());
