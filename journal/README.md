@@ -20,7 +20,7 @@ are under [`experiments/`](../experiments). Testers and reviewers are models.
 | Testing after 0.6.0 | [The bridge](testing-the-bridge-after-0.6.0.md), [the log](testing-the-log-after-0.6.0.md), [income](testing-income-after-0.6.0.md), [copying](testing-copying-after-0.6.0.md), [bans](testing-bans-and-far-facts-after-0.6.0.md), [payouts](testing-payouts-after-0.6.0.md), [old payouts](testing-old-payouts-after-0.6.0.md), [the wallet](testing-wallet-after-0.6.0.md), [the page](testing-the-page-after-0.6.0.md), [stores](testing-stores-after-0.6.0.md), [cells](testing-cells-after-0.6.0.md), [levels](testing-levels-after-0.6.0.md), [nodes that stand aside](testing-aside-after-0.6.0.md), [offline signing](testing-offline-signing-after-0.6.0.md), [sweeps, statements and the rescue](testing-money-after-0.6.0.md), [busy leaders and the lab's excuses](testing-the-log-and-the-lab-after-0.6.0.md), [the head start](testing-the-advance-after-0.6.0.md), [bookmarks and merges](testing-busy-shops-after-0.6.0.md), [the testers' fixes](testing-the-fixes-after-0.6.0.md), [the earlier scripts](earlier-scripts-after-0.6.0.md), [the rescue of plans](testing-the-rescue-of-plans.md), [bound cells](testing-bound-cells.md) |
 | The check of 0.7.0 | [The outside check](outside-check-of-0.7.0.md), [the long checks](long-checks-of-0.7.0.md), [seeds and fuzzing](seeds-for-0.7.0.md), [the testers' scripts](scripts-on-0.7.0.md), [the tests that were removed](tests-removed-in-0.7.0.md) |
 | After 0.7.0 | [One gate](one-gate.md), [one count of all](one-count-of-all.md), [one outcome](one-outcome.md), [the third home](the-third-home.md), [closed days](closed-days.md), [the board](the-board.md), [rights of tokens](rights-of-tokens.md), [the clock of daily limits](the-clock-of-daily-limits.md), [taps](one-rule-for-taps.md), [orders that end with their run](orders-that-end-with-their-run.md), [the easier checks](easier-checks-undone.md), [the tests that changed](tests-changed-after-0.7.0.md), [the testers](testing-after-0.7.0.md), [the cost](what-the-fixes-of-0.8.0-cost.md) |
-| At the limits | [Where the time goes](where-the-time-goes-in-0.7.0.md), [whoever waits goes first](whoever-waits-goes-first.md), [the backlog](the-backlog.md), [far turns](far-turns.md), [a slow home](a-slow-home.md), [what held a shop](what-held-a-shop.md), [marks at a gateway](marks-at-a-gateway.md), [long inboxes](long-inboxes.md), [their memory](memory-of-a-busy-inbox.md), [a cheaper catch-up](cheaper-catch-up.md), [a jammed disk](a-jammed-disk.md), [a lab for the full size](a-lab-for-the-full-size.md), [an audit at the full rate](an-audit-at-the-full-rate.md), [the testers](testing-the-work-at-the-limits.md) |
+| At the limits | [Where the time goes](where-the-time-goes-in-0.7.0.md), [whoever waits goes first](whoever-waits-goes-first.md), [the backlog](the-backlog.md), [far turns](far-turns.md), [a slow home](a-slow-home.md), [what held a shop](what-held-a-shop.md), [marks at a gateway](marks-at-a-gateway.md), [long inboxes](long-inboxes.md), [their memory](memory-of-a-busy-inbox.md), [a cheaper catch-up](cheaper-catch-up.md), [a jammed disk](a-jammed-disk.md), [a lab for the full size](a-lab-for-the-full-size.md), [an audit at the full rate](an-audit-at-the-full-rate.md), [the testers](testing-the-work-at-the-limits.md), [the figures](figures-at-the-limits.md) |
 | Checking | [The outside check](outside-check.md), [fuzzing and a stranger](main-job-after-0.5.0.md), [the simulator](simulator.md), [testing the log](testing-the-log.md), [testing the upgrade](testing-the-upgrade.md), [old scripts after it](scripts-after-the-log.md), [testing seats](testing-seats.md), [attacking marks](attacking-marks.md), [the last test](the-last-test.md), [an exact oracle](exact-oracle.md), [loosened tests](loosened-tests.md), [the wallet's replaced tests](replaced-wallet-tests.md), [their review](tests-replaced-for-the-log.md), [the wallet's tests on settles](tests-replaced-for-the-settle-wallet.md), [the lab's](tests-replaced-for-the-settle-lab.md), [the settle's review](review-of-the-settle.md), [checking wallets](user-checks.md), [their blind spots](blind-spots.md), [testers' programs](adapted-scripts.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [real wallets](real-wallets.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md), [the layout, the size and the quick tests](layout.md) |
 
 ## Bugs

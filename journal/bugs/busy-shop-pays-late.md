@@ -1,6 +1,6 @@
 # A busy shop's own payments wait for its unlogged income
 
-**Mostly fixed.** The tester's script passed once and failed once. **Found by** an independent tester (a model) of the limits.
+**Mostly fixed.** The tester's script passed [three times of three on a quiet machine](../figures-at-the-limits.md), and once of twice on a crowded one. **Found by** an independent tester (a model) of the limits.
 
 **How it showed.** A wallet on a third of a core received 1,500 coins a second. Its own payments took 18 to 30 s, and its customers' 1 to 3 s.
 
